@@ -1,0 +1,16 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A state machine's state at one log index, unaffected by later entries. */
+@FunctionalInterface
+public interface Checkpoint {
+    /**
+     * Writes the state into the empty {@code directory}, as immutable files that carry their own checksums. The
+     * directory is on the file system of the working directory, so hard links work. Runs exactly once, on a background
+     * thread, and returns before the state machine is closed. The caller fsyncs the files. After an exception, a new
+     * checkpoint is captured later.
+     */
+    void writeTo(Path directory) throws IOException;
+}

@@ -1,0 +1,13 @@
+package dev.untaint.replication;
+
+import dev.untaint.core.log.ReplicatedStateMachine;
+
+/** A state machine that a {@link RaftReplica} can checkpoint and replace. All calls come from the owner thread. */
+public interface CheckpointedStateMachine extends ReplicatedStateMachine, AutoCloseable {
+    /** Captures the state after the last applied entry, without I/O. At most one checkpoint is in progress. */
+    Checkpoint captureCheckpoint();
+
+    /** The last call. It follows {@link #onLeadershipLost} on a leader. The working directory is then deleted. */
+    @Override
+    void close();
+}

@@ -1,0 +1,33 @@
+package dev.untaint.replication;
+
+import dev.untaint.core.log.ReplicatedLog;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** One of the three replicas of a log. Any thread may call any method. */
+public interface RaftReplica extends ReplicatedLog, AutoCloseable {
+    /** The largest command that {@link #propose} accepts. */
+    int MAX_COMMAND_BYTES = 40 << 20;
+
+    /**
+     * Binds the replica's ports and returns. The replica joins its group and calls {@code factory} in the background.
+     *
+     * @param ownerExecutor the single thread that runs all calls of the state machine
+     * @throws IOException if a port or the directory is in use, or if the directory belongs to another group
+     */
+    static RaftReplica start(ReplicaOptions options, Executor ownerExecutor, StateMachineFactory factory)
+            throws IOException {
+        throw new UnsupportedOperationException("RaftReplica.start is not implemented yet");
+    }
+
+    /** Replaces the addresses of the other two replicas. */
+    void updatePeers(List<InetSocketAddress> peers);
+
+    ReplicaMetrics getMetrics();
+
+    /** Stops the replica and closes its state machine. Blocks: call it off the owner thread, while that still runs. */
+    @Override
+    void close();
+}
