@@ -1,0 +1,146 @@
+package dev.untaint.config;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import dev.untaint.core.cluster.Topology;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The content of {@code cluster.json}, which is the same on every host. Immutable, and valid once constructed.
+ *
+ * <p>Lookups scan the node list, so callers on a hot path keep the result.
+ *
+ * @param clusterId distinguishes this cluster's data and peers from those of any other
+ * @param application the name of the application that the service nodes run
+ * @param applicationSettings passed to the application without interpretation
+ */
+public record ClusterFile(
+        String clusterId,
+        String application,
+        Map<String, String> applicationSettings,
+        Settings settings,
+        Path adminTokenFile,
+        List<NodeConfig> nodes) {
+    public static final String FILE_NAME = "cluster.json";
+    public static final int FORMAT_VERSION = 1;
+
+    public ClusterFile {
+        applicationSettings = Collections.unmodifiableMap(new TreeMap<>(applicationSettings));
+        nodes = List.copyOf(nodes);
+        require(!clusterId.isBlank(), "cluster_id must not be blank");
+        NodeValidator.validate(nodes, settings);
+    }
+
+    /** Reads and validates {@code file}, or throws {@link InvalidConfigException}. */
+    public static ClusterFile read(Path file) {
+        ObjectNode root = ConfigJson.readObject(file);
+        try {
+            int version = root.path("format_version").asInt(0);
+            require(version == FORMAT_VERSION, "format_version must be %d, but is %d", FORMAT_VERSION, version);
+            root.remove(List.of("format_version", "admin_urls"));
+            root.putIfAbsent("application_settings", root.objectNode());
+            root.putIfAbsent("settings", root.objectNode());
+            if (root.get("settings") instanceof ObjectNode overrides) {
+                root.set("settings", ConfigJson.toObject(Settings.DEFAULTS).setAll(overrides));
+            }
+            return ConfigJson.convert(root, ClusterFile.class);
+        } catch (InvalidConfigException e) {
+            throw new InvalidConfigException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Replaces {@code file} atomically. It also gets {@code admin_urls}, which only clients read. */
+    public void write(Path file) {
+        ObjectNode root = ConfigJson.MAPPER.createObjectNode().put("format_version", FORMAT_VERSION);
+        root.putPOJO("admin_urls", getAdminUrls());
+        ConfigJson.write(file, root.setAll(ConfigJson.toObject(this)));
+    }
+
+    public String readAdminToken() {
+        try {
+            String token = Files.readString(adminTokenFile).strip();
+            require(!token.isEmpty(), "admin_token_file %s is empty", adminTokenFile);
+            return token;
+        } catch (IOException e) {
+            throw new InvalidConfigException("cannot read admin_token_file " + adminTokenFile, e);
+        }
+    }
+
+    public Topology toTopology() {
+        return new Topology(
+                getLogGroupCount(),
+                getServiceNodes().stream().map(ServiceNodeConfig::toShardInfo).toList());
+    }
+
+    public int getLogGroupCount() {
+        return getLogNodes().getLast().group() + 1;
+    }
+
+    public List<URI> getAdminUrls() {
+        return getLogNodes().stream().map(LogNodeConfig::adminUrl).toList();
+    }
+
+    /** Returns the service nodes in order of shard id. */
+    public List<ServiceNodeConfig> getServiceNodes() {
+        return getNodes(ServiceNodeConfig.class);
+    }
+
+    /** Returns the log nodes in order of group and replica. */
+    public List<LogNodeConfig> getLogNodes() {
+        return getNodes(LogNodeConfig.class);
+    }
+
+    /** Returns the replicas of {@code group} in order. */
+    public List<LogNodeConfig> getLogNodes(int group) {
+        return getLogNodes().stream().filter(node -> node.group() == group).toList();
+    }
+
+    public NodeConfig getNode(String name) {
+        return getNode(name, NodeConfig.class, "node");
+    }
+
+    public NodeConfig getNode(int nodeId) {
+        return nodes.stream()
+                .filter(node -> node.getNodeId() == nodeId)
+                .findFirst()
+                .orElseThrow(() -> new InvalidConfigException("the cluster has no node with id " + nodeId));
+    }
+
+    public ServiceNodeConfig getServiceNode(String name) {
+        return getNode(name, ServiceNodeConfig.class, "service node");
+    }
+
+    public LogNodeConfig getLogNode(String name) {
+        return getNode(name, LogNodeConfig.class, "log node");
+    }
+
+    /** Returns the address for node-to-node messages. Resolves the host name, so it may block. */
+    public InetSocketAddress getAddress(int nodeId) {
+        return getNode(nodeId).getAddress();
+    }
+
+    private <T extends NodeConfig> T getNode(String name, Class<T> type, String description) {
+        return getNodes(type).stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new InvalidConfigException("the cluster has no " + description + " named " + name));
+    }
+
+    private <T extends NodeConfig> List<T> getNodes(Class<T> type) {
+        return nodes.stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .sorted(Comparator.comparingInt(NodeConfig::getNodeId))
+                .toList();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.untaint.config;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reloads the cluster file when it changes, which is how the new address of a replaced machine reaches its peers.
+ *
+ * <p>One virtual thread polls the file's attributes and calls the listener. Polling needs no inotify instance, of
+ * which Linux allows 128 per user by default. An invalid file, or one of another cluster, is logged and ignored.
+ */
+public final class ClusterFileWatcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final Path file;
+    private final Consumer<ClusterFile> listener;
+    private final Thread poller = Thread.ofVirtual().name("cluster-file-watcher").unstarted(this::poll);
+    private List<@Nullable Object> lastVersion;
+    private volatile ClusterFile current;
+
+    private ClusterFileWatcher(Path file, Consumer<ClusterFile> listener) {
+        this.file = file;
+        this.listener = listener;
+        this.lastVersion = readVersion(file);
+        this.current = ClusterFile.read(file);
+    }
+
+    /** Reads {@code file}, or throws {@link InvalidConfigException}. The listener gets only later changes. */
+    public static ClusterFileWatcher start(Path file, Consumer<ClusterFile> listener) {
+        ClusterFileWatcher watcher = new ClusterFileWatcher(file, listener);
+        watcher.poller.start();
+        return watcher;
+    }
+
+    public ClusterFile getCurrent() {
+        return current;
+    }
+
+    @Override
+    public void close() {
+        poller.interrupt();
+    }
+
+    private void poll() {
+        try {
+            while (true) {
+                Thread.sleep(POLL_INTERVAL);
+                List<@Nullable Object> version = readVersion(file);
+                if (!version.equals(lastVersion)) {
+                    lastVersion = version;
+                    reload();
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void reload() {
+        try {
+            ClusterFile next = ClusterFile.read(file);
+            require(next.clusterId().equals(current.clusterId()), "cluster_id changed to %s", next.clusterId());
+            if (!next.equals(current)) {
+                current = next;
+                LOG.info("Reloaded {}", file);
+                listener.accept(next);
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot apply the change to {}", file, e);
+        }
+    }
+
+    /** Returns attributes that differ between two versions of the file; empty if it is missing. */
+    private static List<@Nullable Object> readVersion(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return Arrays.asList(attributes.fileKey(), attributes.lastModifiedTime(), attributes.size());
+        } catch (IOException e) {
+            return List.of();
+        }
+    }
+}

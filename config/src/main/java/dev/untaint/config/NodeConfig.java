@@ -1,0 +1,48 @@
+package dev.untaint.config;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** One node of the cluster file. The JSON member {@code role} selects the subtype. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "role")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = LogNodeConfig.class, name = "log"),
+    @JsonSubTypes.Type(value = ServiceNodeConfig.class, name = "service")
+})
+public sealed interface NodeConfig permits LogNodeConfig, ServiceNodeConfig {
+    String name();
+
+    /** The address that the node binds, and that its peers connect to. */
+    String host();
+
+    /** The port for node-to-node messages. */
+    int port();
+
+    /** Holds all of the node's state and none of its configuration. */
+    Path dataDirectory();
+
+    Path pidFile();
+
+    /** Returns the id that addresses this node in messages: see {@link dev.untaint.core.cluster.NodeIds}. */
+    int getNodeId();
+
+    /** Returns the base URL of the node's HTTP server: the ingress of a shard, or the admin API of a log node. */
+    URI getBaseUrl();
+
+    /** Returns every port that the node listens on. */
+    List<Integer> getPorts();
+
+    /** Returns the resolved address for node-to-node messages. */
+    default InetSocketAddress getAddress() {
+        return new InetSocketAddress(host(), port());
+    }
+
+    /** Returns the resolved address that the node's HTTP server binds. */
+    default InetSocketAddress getHttpAddress() {
+        return new InetSocketAddress(host(), getBaseUrl().getPort());
+    }
+}

@@ -1,0 +1,45 @@
+package dev.untaint.config;
+
+import dev.untaint.core.cluster.ShardInfo;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A service shard.
+ *
+ * @param shard the shard's index within its service, from 0
+ * @param shardId unique in the cluster and stored in the log, so it never changes and is never reused
+ * @param logGroup the log group that stores the shard's stream
+ */
+public record ServiceNodeConfig(
+        String name,
+        String service,
+        int shard,
+        int shardId,
+        int logGroup,
+        String host,
+        int port,
+        URI httpUrl,
+        Path dataDirectory,
+        Path pidFile)
+        implements NodeConfig {
+    @Override
+    public int getNodeId() {
+        return shardId;
+    }
+
+    @Override
+    public URI getBaseUrl() {
+        return httpUrl;
+    }
+
+    @Override
+    public List<Integer> getPorts() {
+        return List.of(port, httpUrl.getPort());
+    }
+
+    public ShardInfo toShardInfo() {
+        return new ShardInfo(shardId, service, shard, logGroup);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.untaint.config;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import java.time.Duration;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The cluster-wide settings. A member that the cluster file omits has the value in {@link #DEFAULTS}.
+ *
+ * @param retentionSeconds how long history is kept, and so how far back a repair can reach
+ * @param trackingEnabled false omits dependency records, so nothing can be undone; only for measuring their cost
+ * @param maxClosureRequests a repair whose closure exceeds this many requests is refused
+ * @param maxKeyBytes the limit for a key, and for a field name
+ * @param allowInsecureNetwork permits unauthenticated plain-text listeners on hosts other than loopback
+ */
+public record Settings(
+        long retentionSeconds,
+        boolean trackingEnabled,
+        long maxClosureRequests,
+        int maxKeyBytes,
+        int maxValueBytes,
+        int maxRequestBodyBytes,
+        int maxFieldsPerKey,
+        int maxCallsPerRequest,
+        int maxCallDepth,
+        boolean allowInsecureNetwork) {
+    public static final Settings DEFAULTS = new Settings(
+            Duration.ofDays(30).toSeconds(), true, 100_000_000, 1 << 10, 1 << 20, 8 << 20, 100_000, 10_000, 64, false);
+
+    public Settings {
+        requirePositive("retention_seconds", retentionSeconds);
+        requirePositive("max_closure_requests", maxClosureRequests);
+        requirePositive("max_key_bytes", maxKeyBytes);
+        requirePositive("max_value_bytes", maxValueBytes);
+        requirePositive("max_request_body_bytes", maxRequestBodyBytes);
+        requirePositive("max_fields_per_key", maxFieldsPerKey);
+        requirePositive("max_calls_per_request", maxCallsPerRequest);
+        requirePositive("max_call_depth", maxCallDepth);
+    }
+
+    /** Returns a copy with the given members replaced. Names are those of the file, such as {@code max_call_depth}. */
+    public Settings withOverrides(Map<String, ?> overrides) {
+        ObjectNode members = ConfigJson.MAPPER.valueToTree(this);
+        members.setAll(ConfigJson.MAPPER.<ObjectNode>valueToTree(overrides));
+        return ConfigJson.convert(members, Settings.class);
+    }
+
+    private static void requirePositive(String name, long value) {
+        require(value > 0, "%s must be positive, but is %d", name, value);
+    }
+}
