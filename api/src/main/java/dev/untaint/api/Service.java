@@ -1,0 +1,167 @@
+package dev.untaint.api;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable definition of a service: its handlers, operations, effects and rules, each by name.
+ *
+ * {@snippet :
+ * static final Field<Long> BALANCE = Field.int64("balance");
+ * static final CommandRef<Sale, Void> SETTLE = CommandRef.of("ledger", "settle", Sale.class);
+ * static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("ledger", "get_balance", Long.class);
+ *
+ * Service ledger = Service.named("ledger")
+ *         .voidCommand(SETTLE, (context, sale) -> {
+ *             long rate = context.call(Sellers.GET_PAYOUT_RATE, sale.sellerId());
+ *             context.add(BALANCE, sale.priceCents() * rate / 10_000);
+ *             context.emit(RECEIPT_EMAIL, new Receipt(sale));
+ *         }, HandlerOption.RESUBMITTABLE)
+ *         .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), HandlerOption.PUBLIC)
+ *         .effect(RECEIPT_EMAIL, mailer::sendReceipt)
+ *         .rule("balance is not negative", (key, fields) -> fields.getOrDefault(BALANCE, 0L) >= 0)
+ *         .build();
+ * }
+ */
+public final class Service {
+    private final String name;
+    private final Map<String, HandlerDefinition<?, ?>> handlers;
+    private final Map<String, Operation<?, ?>> operations;
+    private final Map<String, EffectDefinition<?>> effects;
+    private final Map<String, KeyRule> rules;
+
+    private Service(Builder builder) {
+        name = builder.name;
+        handlers = copyInOrder(builder.handlers);
+        operations = copyInOrder(builder.operations);
+        effects = copyInOrder(builder.effects);
+        rules = copyInOrder(builder.rules);
+    }
+
+    /** Starts the definition of the service {@code name}. */
+    public static Builder named(String name) {
+        return new Builder(name);
+    }
+
+    /** Returns the service's name. */
+    public String name() {
+        return name;
+    }
+
+    /** Returns the handlers by name. */
+    public Map<String, HandlerDefinition<?, ?>> handlers() {
+        return handlers;
+    }
+
+    /** Returns the service-defined operations by name. */
+    public Map<String, Operation<?, ?>> operations() {
+        return operations;
+    }
+
+    /** Returns the effect types by name. */
+    public Map<String, EffectDefinition<?>> effects() {
+        return effects;
+    }
+
+    /** Returns the rules by name. */
+    public Map<String, KeyRule> rules() {
+        return rules;
+    }
+
+    private static <V> Map<String, V> copyInOrder(Map<String, V> entries) {
+        return Collections.unmodifiableMap(new LinkedHashMap<>(entries));
+    }
+
+    /** Collects a service's definitions. An empty or duplicate name throws {@link IllegalArgumentException}. */
+    public static final class Builder {
+        private final String name;
+        private final Map<String, HandlerDefinition<?, ?>> handlers = new LinkedHashMap<>();
+        private final Map<String, Operation<?, ?>> operations = new LinkedHashMap<>();
+        private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
+        private final Map<String, KeyRule> rules = new LinkedHashMap<>();
+
+        private Builder(String name) {
+            if (name.isEmpty()) {
+                throw new IllegalArgumentException("service name must not be empty");
+            }
+            this.name = name;
+        }
+
+        /** Registers a query handler. */
+        public <I, O> Builder query(QueryRef<I, O> ref, QueryHandler<I, O> handler, HandlerOption... options) {
+            return addHandler(new HandlerDefinition.Query<>(ref, handler, Set.copyOf(List.of(options))));
+        }
+
+        /** Registers a query handler that has no input. */
+        public <O> Builder query(
+                QueryRef<Void, O> ref, Function<QueryContext, @Nullable O> handler, HandlerOption... options) {
+            return query(ref, (context, input) -> handler.apply(context), options);
+        }
+
+        /** Registers a command handler. */
+        public <I, O> Builder command(CommandRef<I, O> ref, CommandHandler<I, O> handler, HandlerOption... options) {
+            return addHandler(new HandlerDefinition.Command<>(ref, handler, Set.copyOf(List.of(options))));
+        }
+
+        /** Registers a command handler that has no output. */
+        public <I> Builder voidCommand(
+                CommandRef<I, Void> ref, BiConsumer<CommandContext, I> handler, HandlerOption... options) {
+            CommandHandler<I, Void> adapter = (context, input) -> {
+                handler.accept(context, input);
+                return null;
+            };
+            return command(ref, adapter, options);
+        }
+
+        /** Registers an operation for {@link CommandContext#apply}. */
+        public Builder operation(Operation<?, ?> operation) {
+            return register("operation", operations, operation.name(), operation);
+        }
+
+        /** Registers an irreversible effect type. */
+        public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler) {
+            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, null));
+        }
+
+        /** Registers an effect type that a repair reverses with {@code compensator}. */
+        public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler, Compensator<P> compensator) {
+            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, compensator));
+        }
+
+        /** Registers an invariant of the service's keys. */
+        public Builder rule(String ruleName, KeyRule rule) {
+            return register("rule", rules, ruleName, rule);
+        }
+
+        /** Returns the service. */
+        public Service build() {
+            return new Service(this);
+        }
+
+        private Builder addHandler(HandlerDefinition<?, ?> definition) {
+            HandlerRef<?, ?> ref = definition.ref();
+            if (!ref.service().equals(name)) {
+                throw new IllegalArgumentException(
+                        "handler '%s' belongs to service '%s', not '%s'".formatted(ref.name(), ref.service(), name));
+            }
+            return register("handler", handlers, ref.name(), definition);
+        }
+
+        private <V> Builder register(String kind, Map<String, V> entries, String entryName, V entry) {
+            if (entryName.isEmpty()) {
+                throw new IllegalArgumentException("%s name must not be empty in service '%s'".formatted(kind, name));
+            }
+            if (entries.putIfAbsent(entryName, entry) != null) {
+                throw new IllegalArgumentException(
+                        "%s '%s' is registered twice in service '%s'".formatted(kind, entryName, name));
+            }
+            return this;
+        }
+    }
+}
