@@ -1,0 +1,80 @@
+package dev.untaint.oracle;
+
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Parses the JSON Lines of {@code GET /v1/history}, one line at a time. */
+final class HistoryParser {
+    private static final ObjectReader LINE_READER = JsonMapper.shared().readerFor(JsonNode.class);
+
+    private HistoryParser() {}
+
+    static void parse(InputStream export, Oracle oracle) {
+        try (MappingIterator<JsonNode> lines = LINE_READER.readValues(LINE_READER.createParser(export))) {
+            while (lines.hasNextValue()) {
+                addLine(lines.nextValue(), oracle);
+            }
+        }
+    }
+
+    private static void addLine(JsonNode line, Oracle oracle) {
+        ShardId shard = new ShardId(getString(line, "service"), line.required("shard").intValue());
+        long position = getLong(line, "position");
+        switch (getString(line, "type")) {
+            case "step" -> oracle.addStep(parseStep(line, shard, position));
+            case "activation" -> oracle.addActivation(shard, position, line.required("epoch").intValue());
+            default -> throw new IllegalArgumentException("history line has an unknown type: " + line);
+        }
+    }
+
+    private static Step parseStep(JsonNode line, ShardId shard, long position) {
+        List<Op> ops = new ArrayList<>();
+        for (JsonNode op : line.required("ops")) {
+            ops.add(parseOp(op));
+        }
+        JsonNode parent = line.path("parent_request_id");
+        return new Step(
+                shard,
+                position,
+                getString(line, "key"),
+                RequestIds.parse(getString(line, "request_id")),
+                parent.isString() ? RequestIds.parse(parent.stringValue()) : RequestIds.NONE,
+                line.path("principal").stringValue(""),
+                line.path("trace_id").stringValue(""),
+                ops);
+    }
+
+    private static Op parseOp(JsonNode op) {
+        return switch (getString(op, "op")) {
+            case "get" -> new Op.Get(getString(op, "field"), getLong(op, "version"));
+            case "get_all" -> new Op.GetAll();
+            case "at_least" ->
+                new Op.AtLeast(getString(op, "field"), getLong(op, "value"), op.required("result").booleanValue());
+            case "set" -> new Op.Set(getString(op, "field"), JsonValues.parse(op.required("value")));
+            case "delete" -> new Op.Set(getString(op, "field"), Value.ABSENT);
+            case "add" -> new Op.Add(getString(op, "field"), getLong(op, "delta"));
+            case "apply" ->
+                new Op.Apply(
+                        getString(op, "field"),
+                        getString(op, "operation").intern(),
+                        JsonValues.parse(op.path("argument")),
+                        JsonValues.parse(op.path("result")));
+            case "send" -> new Op.Send(RequestIds.parse(getString(op, "request_id")));
+            case "emit" -> new Op.Emit(getString(op, "effect_id"), getString(op, "type"));
+            default -> throw new IllegalArgumentException("history line has an unknown op: " + op);
+        };
+    }
+
+    private static String getString(JsonNode object, String name) {
+        return object.required(name).stringValue();
+    }
+
+    private static long getLong(JsonNode object, String name) {
+        return object.required(name).longValue();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.untaint.oracle;
+
+import java.io.InputStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Verifies repairs against a history. It takes the reported closures as claims and recomputes everything else.
+ *
+ * <pre>{@code
+ * Oracle oracle = new Oracle(repairs, evaluator);
+ * oracle.readHistory(export);               // or addStep and addActivation
+ * Verification verification = oracle.replay();
+ * verification.checkAcknowledgement(...);   // then checkChange and checkFinalValues
+ * Verdict verdict = verification.finish();
+ * }</pre>
+ *
+ * <p>Several threads may add history at once, provided that each shard's records arrive in position order. All of them
+ * must have finished before {@link #replay}.
+ */
+public final class Oracle {
+    private final Violations violations = new Violations();
+    private final Map<ShardId, ShardHistory> shards = new ConcurrentHashMap<>();
+    private final KeyDirectory keys = new KeyDirectory();
+    private final Members members;
+    private final OperationEvaluator evaluator;
+
+    /** Element i of {@code repairs} is the repair that committed with epoch i + 1. */
+    public Oracle(List<Repair> repairs, OperationEvaluator evaluator) {
+        this.members = new Members(List.copyOf(repairs), violations);
+        this.evaluator = evaluator;
+    }
+
+    /**
+     * Adds the JSON Lines of one {@code GET /v1/history} response, and closes {@code export}.
+     *
+     * @throws tools.jackson.core.JacksonException if the input is unreadable, is not JSON or lacks a member
+     * @throws IllegalArgumentException if a line has an unknown type or op, or a malformed request id
+     */
+    public void readHistory(InputStream export) {
+        HistoryParser.parse(export, this);
+    }
+
+    public void addStep(Step step) {
+        int member = members.checkStep(step);
+        ShardHistory shard = getShard(step.shard());
+        synchronized (shard) {
+            if (!checkPosition(shard, step.position())) {
+                return;
+            }
+            KeyDirectory.Location location = keys.register(shard, step.key());
+            ShardId owner = location.shard().getId();
+            if (!owner.equals(step.shard())) {
+                violations.add(Check.HISTORY, "key '" + step.key() + "' is on " + owner + " and " + step.shard());
+                return;
+            }
+            shard.addStep(step, location.key(), member);
+            int removalEpoch = members.getRemovalEpoch(member);
+            if (shard.getEpoch() >= removalEpoch) {
+                String description = shard.describeStep(shard.getStepCount() - 1);
+                violations.add(Check.LATE_STEP, description + " follows the activation of repair " + removalEpoch);
+            }
+        }
+    }
+
+    public void addActivation(ShardId shardId, long position, int epoch) {
+        ShardHistory shard = getShard(shardId);
+        synchronized (shard) {
+            if (!checkPosition(shard, position)) {
+                return;
+            }
+            if (epoch == shard.getEpoch() + 1 && epoch <= members.getRepairCount()) {
+                shard.addActivation(position);
+            } else {
+                violations.add(
+                        Check.ACTIVATION,
+                        shardId + " activates epoch " + epoch + " in epoch " + shard.getEpoch() + " at position "
+                                + position + ", and the repair count is " + members.getRepairCount());
+            }
+        }
+    }
+
+    /** Checks the history and the closures. Call it once. */
+    public Verification replay() {
+        members.checkMarkedFlags();
+        List<ShardHistory> histories = shards.values().stream()
+                .sorted(Comparator.comparing(shard -> shard.getId().toString()))
+                .toList();
+        for (ShardHistory shard : histories) {
+            if (shard.getEpoch() < members.getRepairCount()) {
+                violations.add(Check.ACTIVATION, shard.getId() + " does not activate epoch " + (shard.getEpoch() + 1));
+            }
+        }
+        return new Verification(histories, keys, members, evaluator, violations);
+    }
+
+    private ShardHistory getShard(ShardId id) {
+        ShardHistory shard = shards.get(id);
+        return shard != null ? shard : shards.computeIfAbsent(id, ShardHistory::new);
+    }
+
+    private boolean checkPosition(ShardHistory shard, long position) {
+        boolean isInOrder = shard.advanceTo(position);
+        if (!isInOrder) {
+            violations.add(Check.HISTORY, "position " + position + " of " + shard.getId() + " does not increase");
+        }
+        return isInOrder;
+    }
+}

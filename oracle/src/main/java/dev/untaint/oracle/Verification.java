@@ -1,0 +1,175 @@
+package dev.untaint.oracle;
+
+import dev.untaint.oracle.ShardReplay.Change;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replayed history, against which the caller checks what clients, reports and shards said. The check methods are
+ * thread-safe and retain nothing, so their input can be streamed. They must have returned before {@link #finish}.
+ */
+public final class Verification {
+    private final List<ShardHistory> shards;
+    private final KeyDirectory keys;
+    private final Members members;
+    private final Violations violations;
+    private final int stepCount;
+    private final Parallelism parallelism;
+    private final RequestTable requests;
+    private final List<ShardReplay> replays;
+    private final Map<ShardId, ShardReplay> replaysByShard = new HashMap<>();
+    private final List<Verdict.RepairStatistics> statistics = new ArrayList<>();
+
+    Verification(
+            List<ShardHistory> shards,
+            KeyDirectory keys,
+            Members members,
+            OperationEvaluator evaluator,
+            Violations violations) {
+        this.shards = shards;
+        this.keys = keys;
+        this.members = members;
+        this.violations = violations;
+        stepCount = Math.toIntExact(
+                shards.stream().mapToLong(ShardHistory::getStepCount).sum());
+        parallelism = Parallelism.forStepCount(stepCount);
+        requests = new RequestTable(shards, stepCount, parallelism);
+        replays = shards.stream()
+                .map(shard -> new ShardReplay(shard, members, evaluator, violations))
+                .toList();
+        replays.forEach(replay -> replaysByShard.put(replay.getHistory().getId(), replay));
+        parallelism.streamIndexes(replays.size()).forEach(index -> parallelism
+                .streamIndexes(shards.get(index).getFieldCount())
+                .forEach(replays.get(index)::foldField));
+        for (int epoch = 1; epoch <= members.getRepairCount(); epoch++) {
+            int taintDepth = new Justification(epoch, members, evaluator, parallelism).check(replays, violations);
+            statistics.add(computeStatistics(epoch, taintDepth));
+        }
+    }
+
+    private Verdict.RepairStatistics computeStatistics(int epoch, int taintDepth) {
+        var stepCounts = parallelism
+                .streamIndexes(members.getCount())
+                .filter(member -> members.getRemovalEpoch(member) == epoch)
+                .map(member -> requests.countSteps(members.getRequestId(member)))
+                .summaryStatistics();
+        long changedFieldCount = replays.stream()
+                .flatMap(replay -> Arrays.stream(replay.getChanges(epoch)))
+                .filter(Objects::nonNull)
+                .count();
+        return new Verdict.RepairStatistics(
+                (int) stepCounts.getCount(), stepCounts.getSum(), changedFieldCount, taintDepth);
+    }
+
+    /**
+     * Checks a command that was answered with status 200.
+     *
+     * @param minStepCount the number of steps with operations that the client knows the command to have
+     * @param responseEpoch the repair epoch of the response
+     */
+    public void checkAcknowledgement(long requestId, int minStepCount, int responseEpoch) {
+        int recordedStepCount = requests.countSteps(requestId);
+        if (recordedStepCount < minStepCount) {
+            violations.add(
+                    Check.ACKNOWLEDGEMENT,
+                    RequestIds.format(requestId) + " has " + recordedStepCount + " steps, expected " + minStepCount);
+        }
+        int removalEpoch = members.getRemovalEpoch(members.find(requestId));
+        if (responseEpoch >= removalEpoch) {
+            violations.add(
+                    Check.ACKNOWLEDGEMENT,
+                    RequestIds.format(requestId) + " succeeded in epoch " + responseEpoch + ", but repair "
+                            + removalEpoch + " removed it");
+        }
+    }
+
+    /** Checks one reported change of the repair of {@code epoch}. {@link #finish} reports the missing ones. */
+    public void checkChange(int epoch, String service, String key, String field, Value before, Value after) {
+        Change reported = new Change(before, after);
+        Change expected = removeExpectedChange(epoch, keys.find(service, key), field);
+        if (!reported.equals(expected)) {
+            violations.add(
+                    Check.CHANGES,
+                    "repair " + epoch + " reports " + reported + " for " + service + "/" + key + " field '" + field
+                            + "', expected " + (expected == null ? "no further change" : expected));
+        }
+    }
+
+    private @Nullable Change removeExpectedChange(int epoch, KeyDirectory.@Nullable Location location, String name) {
+        int field = location == null ? ShardHistory.NO_FIELD : location.shard().findField(location.key(), name);
+        if (location == null || field == ShardHistory.NO_FIELD) {
+            return null;
+        }
+        @Nullable Change[] changes = getReplay(location).getChanges(epoch);
+        synchronized (changes) {
+            Change expected = changes[field];
+            changes[field] = null;
+            return expected;
+        }
+    }
+
+    /** Passes the service and name of each key in the history to {@code action}, so that the caller can read it. */
+    public void forEachKey(BiConsumer<String, String> action) {
+        for (ShardHistory shard : shards) {
+            for (int key = 0; key < shard.getKeyCount(); key++) {
+                action.accept(shard.getId().service(), shard.getKeyName(key));
+            }
+        }
+    }
+
+    /** Returns the fields that a key has at the end of the history without the closures. */
+    public Map<String, Value> getExpectedValues(String service, String key) {
+        Map<String, Value> values = new TreeMap<>();
+        KeyDirectory.Location location = keys.find(service, key);
+        if (location != null) {
+            Chains fields = location.shard().getFieldsByKey();
+            ShardReplay replay = getReplay(location);
+            for (int field = fields.getFirst(location.key()); field != Chains.END; field = fields.getNext(field)) {
+                if (!replay.getFinalValue(field).equals(Value.ABSENT)) {
+                    values.put(location.shard().getFieldName(field), replay.getFinalValue(field));
+                }
+            }
+        }
+        return values;
+    }
+
+    /** Checks all fields of one key, as read from its shard after the last step and the last repair. */
+    public void checkFinalValues(String service, String key, Map<String, Value> actual) {
+        Map<String, Value> expected = getExpectedValues(service, key);
+        if (!expected.equals(actual)) {
+            violations.add(Check.FINAL_VALUES, service + "/" + key + " holds " + actual + ", expected " + expected);
+        }
+    }
+
+    /** Returns the size of the closure that key-granular tracking would give for the repair of {@code epoch}. */
+    public int countKeyLevelSuspects(int epoch) {
+        return KeyLevelClosure.countSuspects(epoch, shards, requests, members, parallelism);
+    }
+
+    /** Reports the changes that were not passed to {@link #checkChange}, and returns the verdict. Call it once. */
+    public Verdict finish() {
+        for (int epoch = 1; epoch <= members.getRepairCount(); epoch++) {
+            for (ShardReplay replay : replays) {
+                @Nullable Change[] changes = replay.getChanges(epoch);
+                for (int field = 0; field < changes.length; field++) {
+                    if (changes[field] != null) {
+                        String name = replay.getHistory().describeField(field);
+                        violations.add(Check.CHANGES, "repair " + epoch + " omits " + changes[field] + " of " + name);
+                    }
+                }
+            }
+        }
+        return violations.createVerdict(stepCount, List.copyOf(statistics));
+    }
+
+    private ShardReplay getReplay(KeyDirectory.Location location) {
+        return Objects.requireNonNull(replaysByShard.get(location.shard().getId()));
+    }
+}
