@@ -1,0 +1,15 @@
+package dev.untaint.core.cluster;
+
+/** The timing of a shard's lease on its stream. */
+public final class Leases {
+    /** A shard creates an append at least this often. */
+    public static final long HEARTBEAT_MILLIS = 250;
+
+    /** An acknowledged append lets the shard answer for this long after it created the append. */
+    public static final long DURATION_MILLIS = 3_000;
+
+    /** The group takes a lease as ended this long after it received the last append. The margin covers clock drift. */
+    public static final long EXPIRY_MILLIS = 3_400;
+
+    private Leases() {}
+}

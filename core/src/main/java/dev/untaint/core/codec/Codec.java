@@ -1,0 +1,24 @@
+package dev.untaint.core.codec;
+
+/** Encodes and decodes one type. Implementations are thread-safe. */
+public interface Codec<T> {
+    void write(ByteWriter writer, T value);
+
+    T read(ByteReader reader);
+
+    default byte[] encode(T value) {
+        ByteWriter writer = new ByteWriter();
+        write(writer, value);
+        return writer.toByteArray();
+    }
+
+    /** Decodes all of {@code bytes}, or throws {@link MalformedDataException}. */
+    default T decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        T value = read(reader);
+        if (reader.hasRemaining()) {
+            throw new MalformedDataException("unexpected bytes after position " + reader.getPosition());
+        }
+        return value;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.untaint.core.codec;
+
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Derives a codec from a type's declaration, so a record is its own schema.
+ *
+ * <pre>
+ * int, long        zigzag LEB128            record       its components, in order
+ * boolean, enum    one byte (the ordinal)   sealed type  the {@link Tag} byte, then the record
+ * String, byte[]   length, bytes            List         count, elements
+ * long[]           count, differences       Nullable     a presence byte, then the value
+ * </pre>
+ *
+ * <p>Reordering components or enum constants of a stored type changes its format. Types must not be recursive.
+ */
+public final class Codecs {
+    private static final ClassValue<Codec<?>> CACHE = new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+            return createCodec(type);
+        }
+    };
+
+    private Codecs() {}
+
+    @SuppressWarnings("unchecked")
+    public static <T> Codec<T> get(Class<T> type) {
+        return (Codec<T>) CACHE.get(type);
+    }
+
+    public static <T> Codec<List<T>> createListCodec(Codec<T> element) {
+        return new Functions<>(
+                (writer, values) -> {
+                    writer.writeUnsigned(values.size());
+                    for (T value : values) {
+                        element.write(writer, value);
+                    }
+                },
+                reader -> {
+                    int count = reader.readLength();
+                    List<T> values = new ArrayList<>(Math.min(count, 1024));
+                    for (int index = 0; index < count; index++) {
+                        values.add(element.read(reader));
+                    }
+                    return values;
+                });
+    }
+
+    @SuppressWarnings("unchecked")
+    static Codec<Object> getComponentCodec(AnnotatedType type) {
+        if (type instanceof AnnotatedParameterizedType list
+                && ((ParameterizedType) list.getType()).getRawType() == List.class) {
+            return (Codec<Object>) (Codec<?>) createListCodec(getComponentCodec(list.getAnnotatedActualTypeArguments()[0]));
+        }
+        return (Codec<Object>) get((Class<?>) type.getType());
+    }
+
+    private static Codec<?> createCodec(Class<?> type) {
+        if (type == long.class || type == Long.class) {
+            return new Functions<Long>(ByteWriter::writeSigned, ByteReader::readSigned);
+        } else if (type == int.class || type == Integer.class) {
+            return new Functions<Integer>((writer, value) -> writer.writeSigned(value), reader -> (int) reader.readSigned());
+        } else if (type == boolean.class || type == Boolean.class) {
+            return createConstantCodec(new Boolean[] {false, true});
+        } else if (type == String.class) {
+            return new Functions<String>(ByteWriter::writeString, ByteReader::readString);
+        } else if (type == byte[].class) {
+            return new Functions<byte[]>(ByteWriter::writeBytes, ByteReader::readBytes);
+        } else if (type == long[].class) {
+            return new Functions<long[]>(Codecs::writeDifferences, Codecs::readDifferences);
+        } else if (type.isEnum()) {
+            return createConstantCodec(type.getEnumConstants());
+        } else if (type.isRecord()) {
+            return new RecordCodec(type);
+        } else if (type.isSealed()) {
+            return new SealedCodec(type);
+        }
+        throw new IllegalArgumentException("no codec for " + type);
+    }
+
+    private static Codec<Object> createConstantCodec(Object[] constants) {
+        List<Object> values = List.of(constants);
+        return new Functions<>((writer, value) -> writer.writeByte(values.indexOf(value)), reader -> {
+            int ordinal = reader.readByte();
+            if (ordinal >= constants.length) {
+                throw new MalformedDataException("ordinal " + ordinal + " is not one of " + values);
+            }
+            return constants[ordinal];
+        });
+    }
+
+    private static void writeDifferences(ByteWriter writer, long[] values) {
+        writer.writeUnsigned(values.length);
+        long previous = 0;
+        for (long value : values) {
+            writer.writeSigned(value - previous);
+            previous = value;
+        }
+    }
+
+    private static long[] readDifferences(ByteReader reader) {
+        long[] values = new long[reader.readLength()];
+        long previous = 0;
+        for (int index = 0; index < values.length; index++) {
+            previous += reader.readSigned();
+            values[index] = previous;
+        }
+        return values;
+    }
+
+    private record Functions<T>(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) implements Codec<T> {
+        @Override
+        public void write(ByteWriter writer, T value) {
+            encoder.accept(writer, value);
+        }
+
+        @Override
+        public T read(ByteReader reader) {
+            return decoder.apply(reader);
+        }
+    }
+}

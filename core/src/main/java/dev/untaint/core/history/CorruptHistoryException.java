@@ -1,0 +1,10 @@
+package dev.untaint.core.history;
+
+/** A checksum of the history does not match. The replica must be rebuilt from its peers. */
+public final class CorruptHistoryException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public CorruptHistoryException(String message) {
+        super(message);
+    }
+}

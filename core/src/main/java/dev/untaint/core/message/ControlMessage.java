@@ -1,0 +1,92 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages among log nodes. Each may be lost, reordered or duplicated. Tags 32-63. */
+public sealed interface ControlMessage extends Message {
+    /** The wall clock of a node of the metadata group. */
+    @Tag(32)
+    record TimeSample(long wallMillis) implements ControlMessage {}
+
+    /**
+     * Everything that the coordinator wants of a group, repeated until it changes. An attempt that is older than
+     * {@code stamp}, and is named neither by a run nor by {@code commit}, is aborted.
+     *
+     * @param commit the last committed repair
+     * @param expireBeforeMillis no repair needs history before this time
+     */
+    @Tag(33)
+    record GroupDirective(Stamp stamp, @Nullable Decision commit, List<RunDirective> runs, long expireBeforeMillis)
+            implements ControlMessage {}
+
+    /** {@code done} is false while the coordinator waits for the shards. */
+    record Decision(int epoch, Stamp attempt, boolean done) {}
+
+    /**
+     * One run of the tracers of all groups, for one repair.
+     *
+     * @param setup absent once the group has reported on this run
+     * @param round each round traces the history that is durable when it starts
+     * @param attempt present if this round is fenced
+     */
+    record RunDirective(Stamp id, @Nullable RunSetup setup, long round, RunPhase phase, @Nullable Stamp attempt) {}
+
+    /**
+     * A run belongs to one leader of each group, and ends when any of them changes.
+     *
+     * @param epoch the epoch that the repair will have
+     * @param retainedFromMillis history from this time on does not expire during the repair
+     */
+    record RunSetup(long repairId, int epoch, Selector selector, long retainedFromMillis, List<Leader> leaders) {}
+
+    record Leader(int nodeId, long term) {}
+
+    enum RunPhase {
+        TRACE,
+        STAGE,
+        FENCE,
+        PREPARE
+    }
+
+    /**
+     * The state of a group, sent by its leader on each change and periodically.
+     *
+     * @param prepared the undecided attempt that the group has durably promised to commit on demand
+     * @param finish present if the group has committed a repair
+     * @param progress increases while the group or its shards work on a repair
+     * @param waitingFor what delays the repair that is being applied
+     */
+    @Tag(34)
+    record GroupReport(
+            Stamp stamp,
+            List<RunReport> runs,
+            @Nullable Stamp prepared,
+            @Nullable FinishReport finish,
+            long progress,
+            List<String> waitingFor)
+            implements ControlMessage {}
+
+    /**
+     * A round is complete when every group has settled it, and all report the same {@code batchCounts}.
+     *
+     * @param settledRound the round for which the group has nothing left to do, or 0
+     * @param batchCounts for each group, how many of its member batches this group has traced or, for itself, found
+     * @param refusal why the repair is impossible; else empty
+     */
+    record RunReport(Stamp id, long settledRound, long[] batchCounts, TraceCounts counts, String refusal) {}
+
+    record FinishReport(int epoch, boolean finished, long changedFields, long longestHoldMillis) {}
+
+    /** Batch {@code index}, from 0, of the members that the sender's group found. */
+    @Tag(35)
+    record Members(Stamp runId, long index, MemberBatch batch) implements ControlMessage {}
+
+    @Tag(36)
+    record MembersAck(Stamp runId, long batchCount) implements ControlMessage {}
+}

@@ -1,0 +1,9 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+
+/** A message between two nodes. The transport tells the receiver the sender's node id. */
+public sealed interface Message permits StreamMessage, ControlMessage {
+    Codec<Message> CODEC = Codecs.get(Message.class);
+}

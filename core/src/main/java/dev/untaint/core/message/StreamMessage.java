@@ -1,0 +1,146 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between a shard and the leader of its log group. Each may be lost, reordered or duplicated. Tags 0-31. */
+public sealed interface StreamMessage extends Message {
+    /** A message that a shard sends. */
+    sealed interface FromShard extends StreamMessage {}
+
+    /** A message that a log node sends. */
+    sealed interface FromGroup extends StreamMessage {}
+
+    /**
+     * Asks to own the stream. It is repeated until it is answered, which takes until another process's lease has ended.
+     *
+     * @param processId random, and constant for the life of the process
+     * @param openSequence increases each time this process has discarded its state
+     */
+    @Tag(0)
+    record OpenStream(long processId, long openSequence) implements FromShard {}
+
+    /**
+     * The shard owns the stream, whose records up to {@code endPosition} are durable. It has no lease yet.
+     *
+     * @param idLimitMillis no earlier owner created an id with a later time
+     */
+    @Tag(1)
+    record StreamOpened(
+            long term,
+            long processId,
+            long openSequence,
+            long writerEpoch,
+            long endPosition,
+            long idLimitMillis,
+            long clusterTimeMillis)
+            implements FromGroup {}
+
+    /**
+     * Records to append, or a heartbeat if there are none. A retransmission is identical to the original.
+     *
+     * @param sequence consecutive from 1 in each writer epoch
+     * @param records each record as a byte string of {@link StreamRecord#CODEC}, from {@code firstPosition}
+     * @param idLimitMillis once this is acknowledged, the shard may create ids with times up to it
+     * @param summary null while the shard is recovering
+     * @param release the shard has stopped answering, so its lease ends now, and idLimitMillis is its last id's time
+     */
+    @Tag(2)
+    record Append(
+            long writerEpoch,
+            long sequence,
+            long firstPosition,
+            int recordCount,
+            byte[] records,
+            long idLimitMillis,
+            @Nullable StreamSummary summary,
+            boolean release)
+            implements FromShard {}
+
+    /** All appends up to {@code sequence} are durable. */
+    @Tag(3)
+    record AppendAck(long term, long writerEpoch, long sequence, long clusterTimeMillis) implements FromGroup {}
+
+    /** No further append of {@code writerEpoch} becomes durable. The shard discards its state and opens again. */
+    @Tag(4)
+    record StreamClosed(long writerEpoch) implements FromGroup {}
+
+    /** {@code leaderReplica} is -1 if the sender knows no leader. */
+    @Tag(5)
+    record NotLeader(int leaderReplica) implements FromGroup {}
+
+    /**
+     * Asks for the next page of the stream. The answer is a base page if {@code baseCursor} is present or the records
+     * after {@code afterPosition} have expired.
+     */
+    @Tag(6)
+    record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor) implements FromShard {}
+
+    @Tag(7)
+    record Fetched(long fetchId, StreamPage page) implements FromGroup {}
+
+    /**
+     * The repair state that the shard must follow. The shard ignores one that is not after the last that it took.
+     *
+     * @param commits the committed repairs that the stream may not have activated, in epoch order
+     * @param epoch the number of committed repairs
+     * @param fence the attempt for which the shard must hold commands and effects
+     * @param feed absent if the shard has nothing staged. A committed epoch without a feed has no work for the shard.
+     */
+    @Tag(8)
+    record ShardDirective(
+            Stamp stamp, long writerEpoch, int epoch, List<Commit> commits, @Nullable Stamp fence, @Nullable Feed feed)
+            implements FromGroup {}
+
+    /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
+    record Commit(int epoch, long repairId, long selectorEndMillis) {}
+
+    /**
+     * A feed starts empty, and replaces any feed with another id.
+     *
+     * @param finalChunkCount -1 until the repair has committed and the feed is complete
+     */
+    record Feed(Stamp id, int epoch, long finalChunkCount) {}
+
+    /** Chunk {@code index}, from 0, of a feed. {@code items} is encoded by {@link FeedItem#CHUNK_CODEC}. */
+    @Tag(9)
+    record FeedChunk(Stamp feedId, long index, byte[] items) implements FromGroup {}
+
+    /**
+     * The answer to each directive and chunk, also sent when a member changes. The newest {@code sequence} counts.
+     *
+     * @param fence the attempt for which the shard holds commands and has no running command step
+     * @param fencePosition no command step follows this position while the fence lasts
+     * @param loadedEpoch the last epoch that the shard has activated and needs no feed for
+     * @param repairProgress increases while the shard applies compensations and resolves effects
+     * @param problem why the shard cannot go on, such as an operation that its service lacks; else empty
+     */
+    @Tag(10)
+    record ShardStatus(
+            long writerEpoch,
+            long sequence,
+            @Nullable Stamp fence,
+            long fencePosition,
+            @Nullable Stamp feedId,
+            long feedChunkCount,
+            int loadedEpoch,
+            long repairProgress,
+            String problem)
+            implements FromShard {}
+
+    /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */
+    @Tag(11)
+    record Lookup(long lookupId, int epoch, List<LookupItem> items) implements FromShard {}
+
+    /** {@code epoch} is the command's own: only later repairs are searched. */
+    record LookupItem(RequestInfo request, int epoch) {}
+
+    @Tag(12)
+    record LookupResult(long lookupId, long[] undoneRequestIds) implements FromGroup {}
+}

@@ -1,0 +1,57 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.cluster.NodeIds;
+import java.util.HexFormat;
+
+/**
+ * Request ids and effect ids. An id is a positive long that sorts by creation time.
+ *
+ * <pre>
+ *  62                         23 22        10    9     8        0
+ * | milliseconds since 2026     | shard id   | query | sequence |
+ * </pre>
+ */
+public final class Ids {
+    public static final long NONE = 0;
+    public static final int SEQUENCE_COUNT = 1 << 9;
+    public static final long START_MILLIS = 1_767_225_600_000L;
+
+    private static final int TIME_SHIFT = 23;
+    private static final int SHARD_SHIFT = 10;
+    private static final HexFormat HEX = HexFormat.of();
+
+    private Ids() {}
+
+    public static long create(long timeMillis, int shardId, boolean query, int sequence) {
+        return (timeMillis - START_MILLIS) << TIME_SHIFT
+                | (long) shardId << SHARD_SHIFT
+                | (query ? SEQUENCE_COUNT : 0)
+                | sequence;
+    }
+
+    public static long getTimeMillis(long id) {
+        return (id >>> TIME_SHIFT) + START_MILLIS;
+    }
+
+    public static int getShardId(long id) {
+        return (int) (id >>> SHARD_SHIFT) & (NodeIds.MAX_SHARDS - 1);
+    }
+
+    public static boolean isQuery(long id) {
+        return (id & SEQUENCE_COUNT) != 0;
+    }
+
+    public static String formatRequestId(long id) {
+        return "r" + HEX.toHexDigits(id);
+    }
+
+    public static String formatEffectId(long id) {
+        return "e" + HEX.toHexDigits(id);
+    }
+
+    /** Returns {@link #NONE} if {@code text} is not a request id. */
+    public static long parseRequestId(String text) {
+        boolean valid = text.length() == 17 && text.charAt(0) == 'r' && text.chars().skip(1).allMatch(HexFormat::isHexDigit);
+        return valid ? Math.max(NONE, HexFormat.fromHexDigitsToLong(text, 1, 17)) : NONE;
+    }
+}

@@ -1,0 +1,51 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.codec.Tag;
+import java.util.Objects;
+
+/** One operation of a step. A write holds the value before it, so a fold can start at any write. */
+public sealed interface Op {
+    /** An operation on one named field. */
+    sealed interface FieldOp extends Op {
+        String field();
+    }
+
+    sealed interface Write extends FieldOp {
+        Value before();
+
+        Value after();
+    }
+
+    /** {@code version} is the position of the field's last write or compensation, or 0 if the field is absent. */
+    @Tag(0)
+    record Get(String field, long version) implements FieldOp {}
+
+    @Tag(1)
+    record GetAll() implements Op {}
+
+    @Tag(2)
+    record AtLeast(String field, long threshold, boolean result) implements FieldOp {}
+
+    /** A {@code set}, or a {@code delete} if {@code after} is absent. */
+    @Tag(3)
+    record Put(String field, Value before, Value after) implements Write {}
+
+    @Tag(4)
+    record Add(String field, Value before, long delta) implements Write {
+        @Override
+        public Value after() {
+            return Objects.requireNonNull(before.add(delta), "a recorded add applies");
+        }
+    }
+
+    /** An operation that the service defines. */
+    @Tag(5)
+    record Apply(String field, Value before, String operation, Value argument, Value after) implements Write {}
+
+    @Tag(6)
+    record Send(long childId, String service, String key, String handler, byte[] input, long delayMillis)
+            implements Op {}
+
+    @Tag(7)
+    record Emit(long effectId, String type, byte[] payload, long delayMillis) implements Op {}
+}

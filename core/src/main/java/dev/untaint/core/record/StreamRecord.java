@@ -1,0 +1,86 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One record of a shard's stream. The stream alone determines the shard's store. Positions count from 1. */
+public sealed interface StreamRecord {
+    Codec<StreamRecord> CODEC = Codecs.get(StreamRecord.class);
+
+    /** A record that a repair wrote. */
+    sealed interface RepairRecord extends StreamRecord {
+        int epoch();
+    }
+
+    /**
+     * One step of a command.
+     *
+     * @param epoch the shard's repair epoch, which child requests start with
+     * @param input the request's input, on the first step of its root call
+     * @param childDueMillis when the child request was due, on its first step; otherwise 0. Such a step is the marker
+     *     that rejects a second delivery.
+     * @param outcome the request's outcome, on the last step of its root call
+     */
+    @Tag(0)
+    record Step(
+            RequestInfo request,
+            String callPath,
+            String key,
+            String handler,
+            long timeMillis,
+            int epoch,
+            List<Op> ops,
+            byte @Nullable [] input,
+            long childDueMillis,
+            @Nullable Outcome outcome)
+            implements StreamRecord {}
+
+    /** Steps of queries, compressed together. {@code lostCount} earlier ones were dropped at the buffer's limit. */
+    @Tag(1)
+    record QueryBatch(byte[] compressedReads, long lostCount) implements StreamRecord {}
+
+    /** The child request ran, failed or was dropped by a repair, so it leaves the outbox. */
+    @Tag(2)
+    record SendCompleted(long childId, Outcome outcome) implements StreamRecord {}
+
+    /** Markers are deleted: {@code senderShardId} never again delivers a child request that was due before the watermark. */
+    @Tag(3)
+    record MarkersExpired(int senderShardId, long watermarkMillis, long[] childIds) implements StreamRecord {}
+
+    @Tag(4)
+    record EffectAttempted(long effectId) implements StreamRecord {}
+
+    @Tag(5)
+    record EffectExecuted(long effectId) implements StreamRecord {}
+
+    /** All later steps of the stream see the repair. */
+    @Tag(6)
+    record Activation(int epoch, long repairId) implements RepairRecord {}
+
+    /**
+     * Compensations were applied to a key, before any later step on that key. A change may have equal values, because
+     * only the shard can evaluate operations.
+     *
+     * @param changedFieldTotal the fields that this repair has changed on this shard, including this record's
+     */
+    @Tag(7)
+    record Compensated(int epoch, String key, List<FieldChange> changes, long changedFieldTotal) implements RepairRecord {}
+
+    /** The final status of a member's effect, which also leaves the outbox. */
+    @Tag(8)
+    record EffectResolved(int epoch, long effectId, long requestId, String type, byte[] payload, EffectStatus status)
+            implements RepairRecord {}
+
+    /**
+     * The shard has applied every compensation, resolved every effect, and dropped the pending sends of members.
+     *
+     * @param timedOutRequestIds commands that failed because the fence held them too long; the list is bounded
+     */
+    @Tag(9)
+    record RepairFinished(int epoch, long[] timedOutRequestIds) implements RepairRecord {}
+
+    record FieldChange(String field, Value before, Value after) {}
+}
