@@ -1,0 +1,76 @@
+package dev.untaint.transport;
+
+import dev.untaint.core.cluster.Background;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs slow work on threads that start on demand and end when idle. Its callers bound the queue. Thread-safe. */
+public final class BackgroundPool implements Background, AutoCloseable {
+    private final Executor owner;
+    private final ForkJoinPool pool;
+
+    /** Creates a pool whose callbacks run on {@code owner}. */
+    public BackgroundPool(Executor owner, int parallelism) {
+        this.owner = owner;
+        this.pool = new ForkJoinPool(parallelism, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    }
+
+    @Override
+    public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        pool.execute(() -> owner.execute(runTask(task, onSuccess, onFailure)));
+    }
+
+    @Override
+    public int getParallelism() {
+        return pool.getParallelism();
+    }
+
+    @Override
+    public void runParallel(int count, IntConsumer task) {
+        // Each worker claims the next index, so uneven tasks balance, and no task outlives this call if one throws.
+        AtomicInteger nextIndex = new AtomicInteger();
+        AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+        Runnable worker = () -> {
+            for (int index = nextIndex.getAndIncrement(); index < count; index = nextIndex.getAndIncrement()) {
+                try {
+                    task.accept(index);
+                } catch (RuntimeException e) {
+                    failure.compareAndSet(null, e);
+                    nextIndex.set(count);
+                }
+            }
+        };
+        ForkJoinTask.invokeAll(Stream.generate(() -> ForkJoinTask.adapt(worker))
+                .limit(Math.clamp(count, 1, getParallelism()))
+                .toList());
+        RuntimeException firstFailure = failure.get();
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
+    }
+
+    /** Waits for the submitted tasks. Close it before its owner's event loop. */
+    @Override
+    public void close() {
+        pool.close();
+    }
+
+    private static <T> Runnable runTask(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        try {
+            T result = task.get();
+            return () -> onSuccess.accept(result);
+        } catch (RuntimeException e) {
+            return () -> onFailure.accept(e);
+        } catch (Error e) {
+            return () -> onFailure.accept(new IllegalStateException("a background task failed", e));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.untaint.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The payload of a connection's first frame.
+ *
+ * <pre>
+ * | protocol version: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | cluster id: UTF-8 |
+ * </pre>
+ *
+ * @param incarnation random per process
+ * @param sequence increases with each handshake of that process, so that a delayed one can be recognised
+ */
+record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long incarnation, long sequence) {
+    static final int PROTOCOL_VERSION = 1;
+    static final int MAX_BYTES = 1_024;
+    private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+
+    static Handshake decode(ByteBuf payload) {
+        int version = payload.readInt();
+        if (version != PROTOCOL_VERSION) {
+            throw new ProtocolViolationException("protocol version is " + version + ", expected " + PROTOCOL_VERSION);
+        }
+        int senderNodeId = payload.readInt();
+        int receiverNodeId = payload.readInt();
+        long incarnation = payload.readLong();
+        long sequence = payload.readLong();
+        String clusterId = payload.toString(StandardCharsets.UTF_8);
+        return new Handshake(clusterId, senderNodeId, receiverNodeId, incarnation, sequence);
+    }
+
+    ByteBuf toFrame() {
+        byte[] clusterIdBytes = clusterId.getBytes(StandardCharsets.UTF_8);
+        return FrameType.HANDSHAKE
+                .writeHeader(Unpooled.buffer(), FIXED_BYTES + clusterIdBytes.length)
+                .writeInt(PROTOCOL_VERSION)
+                .writeInt(senderNodeId)
+                .writeInt(receiverNodeId)
+                .writeLong(incarnation)
+                .writeLong(sequence)
+                .writeBytes(clusterIdBytes);
+    }
+
+    boolean precedes(Handshake other) {
+        return incarnation == other.incarnation && sequence < other.sequence;
+    }
+}

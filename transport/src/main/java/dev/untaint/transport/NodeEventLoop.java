@@ -1,0 +1,119 @@
+package dev.untaint.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The one thread that runs a node's state machines and its network I/O. Every method is thread-safe. */
+public final class NodeEventLoop implements Executor, AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+    private static final int SHUTDOWN_TIMEOUT_MILLIS = 5_000;
+
+    private final EventLoopGroup group;
+    private final SingleThreadEventLoop loop;
+
+    /** Creates a loop whose thread is named after {@code nodeName}. */
+    public NodeEventLoop(String nodeName) {
+        ThreadFactory threads = new DefaultThreadFactory(nodeName + "-loop");
+        group = new MultiThreadIoEventLoopGroup(1, threads, EpollIoHandler.newFactory());
+        loop = (SingleThreadEventLoop) group.next();
+    }
+
+    /** Runs {@code task} on the loop, after the current task. */
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    /** Runs {@code task} once the current turn's I/O events and tasks are done, which is when to flush. */
+    public void executeAtEndOfTurn(Runnable task) {
+        loop.executeAfterEventLoopIteration(task);
+    }
+
+    /** Runs {@code task} on the loop and waits for its result. Not for the loop's own thread. */
+    public <T> T call(Supplier<T> task) {
+        return loop.submit(task::get).syncUninterruptibly().getNow();
+    }
+
+    /** Runs {@code task} on the loop and waits for it. Not for the loop's own thread. */
+    public void run(Runnable task) {
+        loop.submit(task).syncUninterruptibly();
+    }
+
+    /** Runs {@code task} on the loop after {@code delayMillis}. */
+    public Future<?> schedule(long delayMillis, Runnable task) {
+        return loop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs {@code task} on the loop repeatedly. Runs that a pause of the process missed are not made up for. */
+    public Future<?> scheduleRepeatedly(long intervalMillis, Runnable task) {
+        return loop.scheduleWithFixedDelay(task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Listens on {@code address}. Not for the loop's own thread.
+     *
+     * @throws UncheckedIOException if the address cannot be bound
+     */
+    public Channel listen(InetSocketAddress address, Consumer<Channel> initializer) {
+        ChannelFuture bind = new ServerBootstrap()
+                .group(loop)
+                .channel(EpollServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(toHandler(initializer))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bind.isSuccess()) {
+            String message = "cannot listen on %s:%d: %s"
+                    .formatted(address.getHostString(), address.getPort(), bind.cause().getMessage());
+            throw new UncheckedIOException(message, new IOException(bind.cause()));
+        }
+        return bind.channel();
+    }
+
+    ChannelFuture connect(InetSocketAddress address, Consumer<Channel> initializer) {
+        return new Bootstrap()
+                .group(loop)
+                .channel(EpollSocketChannel.class)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(toHandler(initializer))
+                .connect(address);
+    }
+
+    /** Closes every channel and waits for the thread to end. Not for the loop's own thread. */
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly(2L * SHUTDOWN_TIMEOUT_MILLIS);
+    }
+
+    private static ChannelHandler toHandler(Consumer<Channel> initializer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                initializer.accept(channel);
+            }
+        };
+    }
+}

@@ -1,0 +1,65 @@
+package dev.untaint.transport;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ClusterFileWatcher;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.NodeIds;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+
+/**
+ * The production {@link Environment} of one node: its event loop, clock, transport and background threads.
+ *
+ * <p>Create it, build the state machines on {@link #getEnvironment}, then call {@link #start}. Messages sent before
+ * that are dropped. No method may block the loop, so call {@link #start} and {@link #close} from another thread.
+ */
+public final class NodeHost implements AutoCloseable {
+    private final ClusterFileWatcher watcher;
+    private final NodeEventLoop loop;
+    private final BackgroundPool background;
+    private final Transport transport;
+    private final Environment environment;
+
+    /** Creates the host of {@code node}, which follows changes of addresses in {@code clusterFile}. */
+    public NodeHost(Path clusterFile, NodeConfig node, int backgroundParallelism) {
+        TransportOptions options = NodeIds.isLogNode(node.getNodeId()) ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
+        watcher = ClusterFileWatcher.start(clusterFile, changed -> {});
+        loop = new NodeEventLoop(node.name());
+        background = new BackgroundPool(loop, backgroundParallelism);
+        transport = new Transport(loop, watcher::getCurrent, node.getNodeId(), options);
+        environment = new Environment(new SystemClock(loop), transport, background, new SplittableRandom(createSeed()));
+    }
+
+    public ClusterFile getClusterFile() {
+        return watcher.getCurrent();
+    }
+
+    public NodeEventLoop getLoop() {
+        return loop;
+    }
+
+    /** Returns the environment, whose network and random generator are confined to the loop. */
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    /** See {@link Transport#start}. */
+    public void start(TransportListener listener) {
+        transport.start(listener);
+    }
+
+    @Override
+    public void close() {
+        watcher.close();
+        transport.close();
+        background.close();
+        loop.close();
+    }
+
+    /** Process ids are drawn from the generator, so two processes must not share a seed. */
+    private static long createSeed() {
+        return new SecureRandom().nextLong();
+    }
+}

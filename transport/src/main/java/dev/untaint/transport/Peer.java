@@ -1,0 +1,159 @@
+package dev.untaint.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Another node: its one connection, and the frames that wait for the next flush. Confined to the event loop.
+ *
+ * <p>Frames wait here until a connection is open, so when both nodes connect at once, one attempt can be discarded
+ * without loss: that of the node with the higher id.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+    private static final int MIN_BACKOFF_MILLIS = 10;
+    private static final int MAX_BACKOFF_MILLIS = 160;
+    private static final int INITIAL_BUFFER_BYTES = 1_024;
+
+    private final Transport transport;
+    private final int nodeId;
+    private @Nullable Connection connection;
+    private @Nullable ByteBuf frames;
+    private boolean flushRequested;
+    /** True during the backoff and the address lookup that precede a connect. */
+    private boolean connectScheduled;
+
+    private int backoffMillis;
+
+    Peer(Transport transport, int nodeId) {
+        this.transport = transport;
+        this.nodeId = nodeId;
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    /** Buffers a message for the next flush, and returns false if the buffer is full. */
+    boolean enqueue(byte[] payload, int length) {
+        ByteBuf buffer = frames;
+        long bufferedBytes = (buffer == null ? 0 : buffer.readableBytes())
+                + (connection == null ? 0 : connection.getUnwrittenBytes());
+        if (bufferedBytes >= transport.getOptions().maxBufferedBytes()) {
+            return false;
+        }
+        if (buffer == null) {
+            buffer = ByteBufAllocator.DEFAULT.ioBuffer(Math.max(INITIAL_BUFFER_BYTES, FrameType.HEADER_BYTES + length));
+            frames = buffer;
+        }
+        FrameType.MESSAGE.writeHeader(buffer, length).writeBytes(payload, 0, length);
+        requestFlush();
+        return true;
+    }
+
+    void flush() {
+        flushRequested = false;
+        ByteBuf buffer = frames;
+        if (buffer == null) {
+            return;
+        }
+        if (connection == null) {
+            scheduleConnect();
+        } else if (connection.isOpen()) {
+            frames = null;
+            connection.writeMessages(buffer);
+        }
+    }
+
+    void onInboundHandshake(Connection inbound, Handshake handshake) {
+        Connection existing = connection;
+        if (existing != null) {
+            Handshake existingHandshake = existing.getRemoteHandshake();
+            if (existingHandshake == null && transport.getNodeId() < nodeId) {
+                // The peer closes the inbound connection when our own handshake arrives.
+                return;
+            }
+            if (existingHandshake != null && handshake.precedes(existingHandshake)) {
+                inbound.discard();
+                return;
+            }
+            existing.discard();
+            if (existingHandshake != null) {
+                onConnectionLost("replaced by the peer");
+            }
+        }
+        inbound.writeHandshake(nodeId);
+        adopt(inbound, handshake);
+    }
+
+    void adopt(Connection opened, Handshake handshake) {
+        opened.open(this, handshake);
+        connection = opened;
+        backoffMillis = 0;
+        requestFlush();
+    }
+
+    void onConnectionDrained() {
+        connection = null;
+        requestFlush();
+    }
+
+    void onConnectionLost(String reason) {
+        LOG.debug("No connection from node {} to node {}: {}", transport.getNodeId(), nodeId, reason);
+        connection = null;
+        backoffMillis = Math.clamp(2L * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+        releaseFrames();
+        transport.reportLoss(nodeId);
+    }
+
+    void releaseFrames() {
+        if (frames != null) {
+            frames.release();
+            frames = null;
+        }
+    }
+
+    private void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            transport.requestFlush(this);
+        }
+    }
+
+    private void scheduleConnect() {
+        if (!connectScheduled) {
+            connectScheduled = true;
+            transport.getLoop().schedule(backoffMillis, () -> transport.resolveAddress(nodeId, this::connect));
+        }
+    }
+
+    private void connect(@Nullable InetSocketAddress address) {
+        connectScheduled = false;
+        if (connection != null || frames == null) {
+            return;
+        }
+        if (address == null) {
+            onConnectionLost("no address");
+            return;
+        }
+        ChannelFuture attempt = transport.getLoop().connect(address, channel -> {
+            connection = transport.addConnection(channel, this);
+        });
+        Connection outbound = connection;
+        attempt.addListener(result -> {
+            if (outbound == null) {
+                onConnectionLost(String.valueOf(result.cause()));
+            } else if (result.isSuccess()) {
+                outbound.writeHandshake(nodeId);
+            } else {
+                outbound.fail(String.valueOf(result.cause()));
+            }
+        });
+    }
+}

@@ -1,0 +1,33 @@
+package dev.untaint.transport;
+
+import dev.untaint.core.cluster.Clock;
+
+/** The operating system's clocks, with timers on a node's event loop. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class SystemClock implements Clock {
+    private final NodeEventLoop loop;
+    private final long originNanos = System.nanoTime();
+
+    public SystemClock(NodeEventLoop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return (System.nanoTime() - originNanos) / 1_000_000;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+        if (delayMillis <= 0) {
+            loop.execute(task);
+        } else {
+            loop.schedule(delayMillis, task);
+        }
+    }
+}

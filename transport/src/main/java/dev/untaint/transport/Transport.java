@@ -1,0 +1,235 @@
+package dev.untaint.transport;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.core.cluster.Network;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The production {@link Network}: one TCP connection per pair of nodes, opened on demand and used in both directions.
+ *
+ * <p>{@link #send} is confined to the event loop; {@link #start} and {@link #close} are for other threads. Delivery is
+ * at most once. Whatever is sent to a peer during one turn of the loop leaves in one write. {@link TransportOptions}
+ * has the limits.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Transport implements Network, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+    private static final int TICKS_PER_SILENCE_TIMEOUT = 8;
+    private static final int MAX_RETAINED_ENCODER_BYTES = 1 << 20;
+
+    private final NodeEventLoop loop;
+    private final Supplier<ClusterFile> clusterFile;
+    private final int nodeId;
+    private final TransportOptions options;
+    private final long incarnation = ThreadLocalRandom.current().nextLong();
+    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+    private final Set<Connection> connections = new HashSet<>();
+    private final ArrayDeque<Peer> unflushedPeers = new ArrayDeque<>();
+    private final Runnable flushTask = this::flush;
+    private ByteWriter encoder = new ByteWriter();
+    private long handshakeCount;
+    private volatile @Nullable Running running;
+
+    /**
+     * Creates a transport that drops every message until it is started.
+     *
+     * @param clusterFile returns the current cluster file; it is consulted on every connect
+     */
+    public Transport(NodeEventLoop loop, Supplier<ClusterFile> clusterFile, int nodeId, TransportOptions options) {
+        this.loop = loop;
+        this.clusterFile = clusterFile;
+        this.nodeId = nodeId;
+        this.options = options;
+    }
+
+    /**
+     * Listens on this node's address, and starts to deliver to {@code listener}.
+     *
+     * @throws UncheckedIOException if the address cannot be bound
+     */
+    public void start(TransportListener listener) {
+        Channel server = loop.listen(clusterFile.get().getAddress(nodeId), this::accept);
+        int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
+        running = new Running(listener, server, loop.scheduleRepeatedly(tickMillis, () -> tick(tickMillis)));
+    }
+
+    @Override
+    public void send(int receiverNodeId, Message message) {
+        if (running == null) {
+            return;
+        }
+        if (receiverNodeId == nodeId) {
+            loop.execute(() -> deliver(nodeId, message));
+            return;
+        }
+        ByteWriter payload = encode(message);
+        if (payload.size() > options.maxMessageBytes()) {
+            LOG.error(
+                    "Dropped a {} of {} bytes: maxMessageBytes is {}",
+                    message.getClass().getSimpleName(),
+                    payload.size(),
+                    options.maxMessageBytes());
+        } else if (getPeer(receiverNodeId).enqueue(payload.getArray(), payload.size())) {
+            return;
+        }
+        loop.execute(() -> reportLoss(receiverNodeId));
+    }
+
+    /** Writes what is buffered, as far as the sockets accept it, then closes every connection. */
+    @Override
+    public void close() {
+        Running stopped = running;
+        if (stopped == null) {
+            return;
+        }
+        loop.run(() -> {
+            flush();
+            running = null;
+            stopped.ticker().cancel(false);
+            List.copyOf(connections).forEach(Connection::discard);
+            peers.values().forEach(Peer::releaseFrames);
+        });
+        stopped.server().close().syncUninterruptibly();
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    NodeEventLoop getLoop() {
+        return loop;
+    }
+
+    TransportOptions getOptions() {
+        return options;
+    }
+
+    int getConnectionCount() {
+        return connections.size();
+    }
+
+    Handshake createHandshake(int receiverNodeId) {
+        return new Handshake(clusterFile.get().clusterId(), nodeId, receiverNodeId, incarnation, ++handshakeCount);
+    }
+
+    /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
+    Peer authenticate(Handshake handshake) {
+        ClusterFile cluster = clusterFile.get();
+        if (!handshake.clusterId().equals(cluster.clusterId())) {
+            throw new ProtocolViolationException("the peer's cluster id is not " + cluster.clusterId());
+        }
+        if (handshake.receiverNodeId() != nodeId || handshake.senderNodeId() == nodeId) {
+            throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"
+                    .formatted(nodeId, handshake.senderNodeId(), handshake.receiverNodeId()));
+        }
+        return getPeer(cluster.getNode(handshake.senderNodeId()).getNodeId());
+    }
+
+    Connection addConnection(Channel channel, @Nullable Peer peer) {
+        if (connections.size() >= options.maxConnections()) {
+            connections.stream()
+                    .filter(Connection::isOpen)
+                    .max(Comparator.comparingInt(Connection::getIdleMillis))
+                    .ifPresent(Connection::drain);
+        }
+        Connection connection = new Connection(this, channel, peer);
+        connections.add(connection);
+        channel.closeFuture().addListener(closed -> connections.remove(connection));
+        channel.pipeline().addLast(connection);
+        return connection;
+    }
+
+    /** Passes the peer's address, or null if it has none, to {@code callback} on the loop. DNS must not block that. */
+    void resolveAddress(int peerNodeId, Consumer<@Nullable InetSocketAddress> callback) {
+        CompletableFuture.supplyAsync(() -> clusterFile.get().getAddress(peerNodeId), Thread::startVirtualThread)
+                .whenCompleteAsync((address, failure) -> callback.accept(address), loop);
+    }
+
+    void requestFlush(Peer peer) {
+        if (unflushedPeers.isEmpty()) {
+            loop.executeAtEndOfTurn(flushTask);
+        }
+        unflushedPeers.add(peer);
+    }
+
+    void deliver(int senderNodeId, ByteBuf payload) {
+        deliver(senderNodeId, Message.CODEC.decode(ByteBufUtil.getBytes(payload)));
+    }
+
+    void reportLoss(int peerNodeId) {
+        Running current = running;
+        if (current != null) {
+            current.listener().onDisconnect(peerNodeId);
+        }
+    }
+
+    private void deliver(int senderNodeId, Message message) {
+        Running current = running;
+        try {
+            if (current != null) {
+                current.listener().onMessage(senderNodeId, message);
+            }
+        } catch (RuntimeException e) {
+            LOG.error("Cannot handle a {} from node {}", message.getClass().getSimpleName(), senderNodeId, e);
+        }
+    }
+
+    private ByteWriter encode(Message message) {
+        ByteWriter payload = encoder;
+        payload.clear();
+        Message.CODEC.write(payload, message);
+        if (payload.size() > MAX_RETAINED_ENCODER_BYTES) {
+            encoder = new ByteWriter();
+        }
+        return payload;
+    }
+
+    private Peer getPeer(int peerNodeId) {
+        Peer peer = peers.get(peerNodeId);
+        if (peer == null) {
+            peer = new Peer(this, peerNodeId);
+            peers.put(peerNodeId, peer);
+        }
+        return peer;
+    }
+
+    private void accept(Channel channel) {
+        if (running == null || connections.size() >= 2 * options.maxConnections()) {
+            channel.close();
+        } else {
+            addConnection(channel, null);
+        }
+    }
+
+    private void flush() {
+        for (Peer peer = unflushedPeers.poll(); peer != null; peer = unflushedPeers.poll()) {
+            peer.flush();
+        }
+    }
+
+    private void tick(int elapsedMillis) {
+        List.copyOf(connections).forEach(connection -> connection.tick(elapsedMillis));
+    }
+
+    private record Running(TransportListener listener, Channel server, Future<?> ticker) {}
+}

@@ -1,0 +1,12 @@
+package dev.untaint.transport;
+
+import dev.untaint.core.message.Message;
+
+/** Receives a {@link Transport}'s events on its event loop, never from within {@code send}. */
+public interface TransportListener {
+    /** Delivers a message. The messages of one sender arrive in order, but there may be gaps. */
+    void onMessage(int senderNodeId, Message message);
+
+    /** Reports that messages to or from {@code nodeId} may have been lost. The next send reconnects. */
+    void onDisconnect(int nodeId);
+}

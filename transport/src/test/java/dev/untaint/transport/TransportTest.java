@@ -1,0 +1,262 @@
+package dev.untaint.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.Settings;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage.Fetch;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+    private static final int NODE_COUNT = 4;
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private final List<TestNode> startedNodes = new ArrayList<>();
+    private final int[] ports = findFreePorts(2 * NODE_COUNT);
+    private volatile ClusterFile cluster = createCluster("cluster-a", ports);
+
+    @AfterEach
+    void stopNodes() {
+        startedNodes.forEach(TestNode::close);
+    }
+
+    @RepeatedTest(10)
+    void deliversInOrderOverOneConnectionWhenBothNodesConnectAtOnce() {
+        TestNode first = startNode(0, TransportOptions.SHARD);
+        TestNode second = startNode(1, TransportOptions.SHARD);
+
+        for (long id = 0; id < 1_000; id++) {
+            first.send(1, id, 0);
+            second.send(0, id, 0);
+        }
+
+        List<Long> expectedIds = LongStream.range(0, 1_000).boxed().toList();
+        for (TestNode node : startedNodes) {
+            await().until(() -> node.receivedIds.size() == 1_000 && node.getConnectionCount() == 1);
+            assertThat(node.receivedIds).containsExactlyElementsOf(expectedIds);
+            assertThat(node.lostPeers).isEmpty();
+        }
+    }
+
+    @Test
+    void deliversToItselfAndCarriesLargeMessages() {
+        TestNode sender = startNode(0, TransportOptions.SHARD);
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+
+        sender.send(0, 1, 0);
+        sender.send(1, 2, 20 << 20);
+
+        await().until(() -> sender.receivedIds.contains(1L) && receiver.receivedIds.contains(2L));
+    }
+
+    @Test
+    void reportsFailedConnectAndDisconnectThenReconnectsAtNewAddress() {
+        TestNode sender = startNode(0, TransportOptions.SHARD);
+        sender.send(1, 1, 0);
+        await().until(() -> sender.lostPeers.remove(1));
+
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        sender.send(1, 2, 0);
+        await().until(() -> !receiver.receivedIds.isEmpty());
+        assertThat(receiver.receivedIds).containsExactly(2L);
+
+        startedNodes.remove(receiver);
+        receiver.close();
+        await().until(() -> sender.lostPeers.remove(1));
+
+        cluster = createCluster("cluster-a", findFreePorts(ports.length));
+        TestNode replacement = startNode(1, TransportOptions.SHARD);
+        sender.send(1, 3, 0);
+        await().until(() -> replacement.receivedIds.contains(3L));
+    }
+
+    @Test
+    void reportsSilentPeer() {
+        TestNode sender = startNode(0, new TransportOptions(8, 1 << 20, 1 << 20, 1_000, 60_000));
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        sender.send(1, 1, 0);
+        await().until(() -> receiver.receivedIds.contains(1L));
+        Semaphore resume = new Semaphore(0);
+
+        receiver.loop.execute(resume::acquireUninterruptibly);
+        sender.send(1, 2, 0);
+        await().until(() -> sender.lostPeers.contains(1));
+        resume.release();
+
+        sender.send(1, 3, 0);
+        await().until(() -> receiver.receivedIds.contains(3L));
+    }
+
+    @Test
+    void closesIdleAndSurplusConnectionsWithoutReportingLoss() {
+        TestNode sender = startNode(0, new TransportOptions(1, 1 << 20, 1 << 20, 4_000, 1_000));
+        for (int nodeId = 1; nodeId < NODE_COUNT; nodeId++) {
+            TestNode receiver = startNode(nodeId, TransportOptions.SHARD);
+            sender.send(nodeId, 7, 0);
+            await().until(() -> receiver.receivedIds.contains(7L) && sender.getConnectionCount() <= 1);
+        }
+
+        await().until(() -> sender.getConnectionCount() == 0);
+        assertThat(startedNodes).allSatisfy(node -> assertThat(node.lostPeers).isEmpty());
+    }
+
+    @Test
+    void dropsAndReportsMessagesBeyondTheLimits() {
+        TestNode sender = startNode(0, new TransportOptions(8, 2_000, 2_500, 4_000, 60_000));
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+
+        sender.loop.run(() -> {
+            sender.transport.send(1, new Fetch(0, 0, new byte[2_001]));
+            LongStream.rangeClosed(1, 4).forEach(id -> sender.transport.send(1, new Fetch(id, 0, new byte[1_000])));
+        });
+
+        await().until(() -> receiver.receivedIds.size() == 3 && sender.lostPeers.size() == 2);
+        assertThat(receiver.receivedIds).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void refusesNodeOfAnotherCluster() {
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode foreigner = new TestNode(() -> createCluster("cluster-b", ports), 0, TransportOptions.SHARD);
+        startedNodes.add(foreigner);
+
+        foreigner.send(1, 1, 0);
+
+        await().until(() -> foreigner.lostPeers.contains(1));
+        assertThat(receiver.receivedIds).isEmpty();
+    }
+
+    @Test
+    void closesConnectionOnMalformedFramesAndKeepsServing() throws IOException {
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 200; round++) {
+            byte[] payload = new byte[random.nextInt(64)];
+            random.nextBytes(payload);
+            try (Socket socket = new Socket(LOOPBACK, cluster.getNode(1).port())) {
+                ByteBuf input = round % 2 == 0 ? Unpooled.buffer() : new Handshake("cluster-a", 2, 1, round, 1).toFrame();
+                input.writeInt(payload.length).writeByte(random.nextInt(6)).writeBytes(payload);
+                input.writeInt(Integer.MAX_VALUE).writeByte(1);
+                socket.setSoTimeout(10_000);
+                socket.getOutputStream().write(ByteBufUtil.getBytes(input));
+                assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(Handshake.MAX_BYTES);
+            }
+        }
+
+        startNode(0, TransportOptions.SHARD).send(1, 5, 0);
+        await().until(() -> receiver.receivedIds.contains(5L));
+    }
+
+    @Test
+    void namesPortThatIsInUse() {
+        startNode(0, TransportOptions.SHARD);
+        try (NodeEventLoop loop = new NodeEventLoop("second")) {
+            assertThatThrownBy(() -> loop.listen(cluster.getAddress(0), channel -> {}))
+                    .hasMessageStartingWith("cannot listen on 127.0.0.1:" + ports[0]);
+        }
+    }
+
+    private TestNode startNode(int nodeId, TransportOptions options) {
+        TestNode node = new TestNode(() -> cluster, nodeId, options);
+        startedNodes.add(node);
+        return node;
+    }
+
+    private static ClusterFile createCluster(String clusterId, int[] ports) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int id = 0; id < NODE_COUNT; id++) {
+            Path directory = Path.of("/unused/s-" + id);
+            URI url = URI.create("http://127.0.0.1:" + ports[NODE_COUNT + id]);
+            nodes.add(new ServiceNodeConfig(
+                    "s-" + id, "s", id, id, 0, "127.0.0.1", ports[id], url, directory, directory.resolveSibling(id + ".pid")));
+        }
+        // The log nodes only make the file valid: nothing binds or connects to their ports.
+        for (int replica = 0; replica < 3; replica++) {
+            int port = 2_000 + 10 * replica;
+            Path directory = Path.of("/unused/log-" + replica);
+            URI url = URI.create("http://127.0.0.1:" + (port + 1));
+            nodes.add(new LogNodeConfig(
+                    "log-0-" + replica, 0, replica, "127.0.0.1", port, url, port + 2, port + 4, directory, directory.resolveSibling(port + ".pid")));
+        }
+        return new ClusterFile(clusterId, "test", Map.of(), Settings.DEFAULTS, Path.of("/unused/token"), nodes);
+    }
+
+    private static int[] findFreePorts(int count) {
+        try {
+            List<ServerSocket> sockets = new ArrayList<>();
+            while (sockets.size() < count) {
+                sockets.add(new ServerSocket(0, 1, LOOPBACK));
+            }
+            for (ServerSocket socket : sockets) {
+                socket.close();
+            }
+            return sockets.stream().mapToInt(ServerSocket::getLocalPort).toArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class TestNode implements TransportListener {
+        final NodeEventLoop loop = new NodeEventLoop("test");
+        final Queue<Long> receivedIds = new ConcurrentLinkedQueue<>();
+        final Queue<Integer> lostPeers = new ConcurrentLinkedQueue<>();
+        final Transport transport;
+
+        TestNode(Supplier<ClusterFile> cluster, int nodeId, TransportOptions options) {
+            transport = new Transport(loop, cluster, nodeId, options);
+            transport.start(this);
+        }
+
+        void send(int nodeId, long id, int paddingBytes) {
+            loop.execute(() -> transport.send(nodeId, new Fetch(id, 0, new byte[paddingBytes])));
+        }
+
+        int getConnectionCount() {
+            return loop.call(transport::getConnectionCount);
+        }
+
+        void close() {
+            transport.close();
+            loop.close();
+        }
+
+        @Override
+        public void onMessage(int senderNodeId, Message message) {
+            if (message instanceof Fetch fetch) {
+                receivedIds.add(fetch.fetchId());
+            }
+        }
+
+        @Override
+        public void onDisconnect(int nodeId) {
+            lostPeers.add(nodeId);
+        }
+    }
+}
