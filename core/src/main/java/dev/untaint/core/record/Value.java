@@ -1,6 +1,7 @@
 package dev.untaint.core.record;
 
 import dev.untaint.core.codec.Tag;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
