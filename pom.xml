@@ -11,6 +11,7 @@
     <module>api</module>
     <module>core</module>
     <module>config</module>
+    <module>client</module>
     <module>transport</module>
     <module>runtime</module>
     <module>replication</module>
@@ -43,6 +44,11 @@
       <dependency>
         <groupId>dev.untaint</groupId>
         <artifactId>untaint-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

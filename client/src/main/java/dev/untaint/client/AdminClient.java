@@ -1,0 +1,190 @@
+package dev.untaint.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.untaint.config.ClusterFile;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A client of the admin API. Thread-safe.
+ *
+ * <p>A call that gets 503 or no response is sent to the next admin URL, until the retry timeout. That is safe because
+ * every call is idempotent. A list that breaks off midway is not retried, since its consumer has seen a part of it.
+ * Any failure is an {@link ApiException}.
+ */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LIST_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .build();
+    private final AtomicInteger urlIndex = new AtomicInteger();
+    private final List<URI> urls;
+    private final String token;
+    private final Duration retryTimeout;
+
+    public AdminClient(List<URI> urls, String token, Duration retryTimeout) {
+        this.urls = List.copyOf(urls);
+        this.token = token;
+        this.retryTimeout = retryTimeout;
+    }
+
+    public AdminClient(ClusterFile cluster) {
+        this(cluster.getAdminUrls(), cluster.readAdminToken(), DEFAULT_RETRY_TIMEOUT);
+    }
+
+    /** Returns the id of a new repair. Without {@code apply} it stops at {@code planned} and changes nothing. */
+    public String createRepair(Selector selector, boolean apply) throws InterruptedException {
+        String idempotencyKey = UUID.randomUUID().toString();
+        return post("/v1/repairs", Map.of("selector", selector, "apply", apply, "idempotency_key", idempotencyKey))
+                .path("id")
+                .asString();
+    }
+
+    public RepairStatus getRepair(String id) throws InterruptedException {
+        return new RepairStatus(get(getRepairPath(id)));
+    }
+
+    public void applyRepair(String id) throws InterruptedException {
+        post(getRepairPath(id) + "/apply", Map.of());
+    }
+
+    public void cancelRepair(String id) throws InterruptedException {
+        post(getRepairPath(id) + "/cancel", Map.of());
+    }
+
+    /** Polls until the repair is done or cancelled, or {@code condition} holds, which sees every polled status. */
+    public RepairStatus awaitRepair(String id, Predicate<RepairStatus> condition) throws InterruptedException {
+        while (true) {
+            RepairStatus status = getRepair(id);
+            if (condition.test(status) || status.isDone() || status.isCancelled()) {
+                return status;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    public List<RepairStatus> listRepairs() throws InterruptedException {
+        return getList("/v1/repairs").stream().map(RepairStatus::new).toList();
+    }
+
+    /** Returns the coordinator, the log leaders and the counts of pending sends and effects. */
+    public JsonNode getClusterStatus() throws InterruptedException {
+        return get("/v1/status");
+    }
+
+    /** Returns the path of a repair. Its lists are below it: requests, changes, effects and exposed. */
+    public static String getRepairPath(String id) {
+        return "/v1/repairs/" + UrlPaths.encodeSegment(id);
+    }
+
+    public JsonNode get(String path) throws InterruptedException {
+        return call(path, null);
+    }
+
+    public JsonNode post(String path, Object body) throws InterruptedException {
+        return call(path, Json.MAPPER.writeValueAsString(body));
+    }
+
+    /** Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. */
+    public List<JsonNode> getList(String path) throws InterruptedException {
+        List<JsonNode> lines = new ArrayList<>();
+        forEachLine(path, lines::add);
+        return lines;
+    }
+
+    /** Passes each line of a JSON Lines list to {@code consumer} as it arrives. */
+    public void forEachLine(String path, Consumer<JsonNode> consumer) throws InterruptedException {
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(openList(path), UTF_8))) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                if (!line.isBlank()) {
+                    consumer.accept(Json.MAPPER.readTree(line));
+                }
+            }
+        } catch (IOException e) {
+            throw new ApiException("the list " + path + " is incomplete", e);
+        }
+    }
+
+    /** Returns the bytes of a JSON Lines list, for a caller with its own parser. The caller closes the stream. */
+    public InputStream openList(String path) throws InterruptedException {
+        return send(path, null, LIST_TIMEOUT);
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private JsonNode call(String path, @Nullable String body) throws InterruptedException {
+        try (InputStream response = send(path, body, CALL_TIMEOUT)) {
+            return Json.MAPPER.readTree(response.readAllBytes());
+        } catch (IOException e) {
+            throw new ApiException("the response to " + path + " is incomplete", e);
+        }
+    }
+
+    private InputStream send(String path, @Nullable String body, Duration timeout) throws InterruptedException {
+        Instant deadline = Instant.now().plus(retryTimeout);
+        while (true) {
+            int index = urlIndex.get();
+            try {
+                return sendOnce(urls.get(index).resolve(path), body, timeout);
+            } catch (ApiException e) {
+                boolean retriable =
+                        e.getStatus() == ApiException.NO_RESPONSE || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
+                if (!retriable || Instant.now().isAfter(deadline)) {
+                    throw e;
+                }
+            }
+            urlIndex.compareAndSet(index, (index + 1) % urls.size());
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    private InputStream sendOnce(URI url, @Nullable String body, Duration timeout) throws InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
+        if (body != null) {
+            request.header("Content-Type", "application/json").POST(BodyPublishers.ofString(body));
+        }
+        try {
+            HttpResponse<InputStream> response = http.send(request.build(), BodyHandlers.ofInputStream());
+            if (response.statusCode() == HttpURLConnection.HTTP_OK) {
+                return response.body();
+            }
+            try (InputStream error = response.body()) {
+                throw new ApiException(response.statusCode(), new String(error.readAllBytes(), UTF_8));
+            }
+        } catch (IOException e) {
+            throw new ApiException("no response from " + url, e);
+        }
+    }
+}

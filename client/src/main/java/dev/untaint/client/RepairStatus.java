@@ -1,0 +1,59 @@
+package dev.untaint.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The status of a repair.
+ *
+ * @param json the whole status object, including members that have no accessor
+ */
+public record RepairStatus(JsonNode json) {
+    public String getId() {
+        return json.path("id").asString();
+    }
+
+    public String getState() {
+        return json.path("state").asString();
+    }
+
+    public boolean isDone() {
+        return getState().equals("done");
+    }
+
+    public boolean isCancelled() {
+        return getState().equals("cancelled");
+    }
+
+    public boolean isPlanned() {
+        return getState().equals("planned");
+    }
+
+    public List<String> getBlockedOn() {
+        return json.path("blocked_on").valueStream().map(JsonNode::asString).toList();
+    }
+
+    /** Returns why the repair was refused or cancelled, or null. */
+    public @Nullable String getReason() {
+        return json.hasNonNull("reason") ? json.path("reason").asString() : null;
+    }
+
+    /** Returns the repair's epoch, or null until it commits. */
+    public @Nullable Integer getEpoch() {
+        return json.hasNonNull("epoch") ? json.path("epoch").asInt() : null;
+    }
+
+    public long getMarkedRequests() {
+        return json.path("marked_requests").asLong(0);
+    }
+
+    /** Returns the size of the closure, which includes the marked requests. */
+    public long getTaintedRequests() {
+        return json.path("tainted_requests").asLong(0);
+    }
+
+    public long getChangedFields() {
+        return json.path("changed_fields").asLong(0);
+    }
+}

@@ -1,0 +1,65 @@
+package dev.untaint.client;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls handlers over HTTP, on the shard that owns the key. Thread-safe. It never retries: a call is not idempotent. */
+public final class ServiceClient implements AutoCloseable {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final ClusterFile cluster;
+    private final Topology topology;
+
+    public ServiceClient(ClusterFile cluster) {
+        this.cluster = cluster;
+        this.topology = cluster.toTopology();
+    }
+
+    /** Calls a handler with {@code input} serialized as JSON. */
+    public CallResponse call(String principal, String service, String key, String handler, Object input)
+            throws InterruptedException {
+        return callWithJson(principal, service, key, handler, JsonMapper.shared().writeValueAsString(input));
+    }
+
+    /** Calls a handler with {@code body} as it is. The first shard answers for a service that does not exist. */
+    public CallResponse callWithJson(String principal, String service, String key, String handler, String body)
+            throws InterruptedException {
+        ShardInfo owner = topology.findOwner(service, key);
+        int shardId = (owner == null ? topology.getShards().getFirst() : owner).id();
+        String path =
+                Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
+        URI url = cluster.getNode(shardId).getBaseUrl().resolve(path);
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .timeout(CALL_TIMEOUT)
+                .header("Content-Type", "application/json")
+                .header("Untaint-Principal", principal)
+                .POST(BodyPublishers.ofString(body))
+                .build();
+        try {
+            HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
+            return new CallResponse(response.statusCode(), response.headers(), Json.MAPPER.readTree(response.body()));
+        } catch (IOException e) {
+            throw new ApiException("no response from " + url, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.untaint.launcher;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ConfigJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The files of a cluster: {@code cluster.json}, {@code admin.token}, the {@code spec.json} that they were derived from,
+ * and per node {@code data/NAME}, {@code logs/NAME.log} and {@code run/NAME.pid}.
+ *
+ * <p>The cluster file is written last, so a directory without one holds no cluster, even after a crash.
+ *
+ * @param path the real path of the directory
+ */
+public record ClusterDirectory(Path path) {
+    private static final String SPEC_FILE_NAME = "spec.json";
+    private static final int TOKEN_BYTES = 32;
+
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve(ClusterFile.FILE_NAME));
+    }
+
+    public static ClusterDirectory open(Path directory) {
+        require(exists(directory), "%s holds no cluster: %s is missing", directory, ClusterFile.FILE_NAME);
+        try {
+            return new ClusterDirectory(directory.toRealPath());
+        } catch (IOException e) {
+            throw new LaunchException("cannot open " + directory, e);
+        }
+    }
+
+    /** Creates the files, or opens an existing cluster if it differs from {@code spec} in JVM options at most. */
+    public static ClusterDirectory create(Path directory, ClusterSpec spec) {
+        try {
+            ClusterDirectory created =
+                    new ClusterDirectory(Files.createDirectories(directory).toRealPath());
+            if (exists(directory)) {
+                created.requireSameShape(spec);
+                ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
+            } else {
+                ClusterFile clusterFile = ClusterLayout.createClusterFile(spec, created.path);
+                ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
+                writeToken(clusterFile.adminTokenFile());
+                clusterFile.write(created.getClusterFilePath());
+            }
+            return created;
+        } catch (IOException e) {
+            throw new LaunchException("cannot create a cluster in " + directory, e);
+        }
+    }
+
+    public Path getClusterFilePath() {
+        return path.resolve(ClusterFile.FILE_NAME);
+    }
+
+    public Path getLogFile(String nodeName) {
+        return path.resolve("logs").resolve(nodeName + ".log");
+    }
+
+    public ClusterFile readClusterFile() {
+        return ClusterFile.read(getClusterFilePath());
+    }
+
+    public ClusterSpec readSpec() {
+        return ConfigJson.convert(ConfigJson.readObject(path.resolve(SPEC_FILE_NAME)), ClusterSpec.class);
+    }
+
+    private void requireSameShape(ClusterSpec spec) {
+        ObjectNode existing = ConfigJson.toObject(readSpec());
+        ObjectNode requested = ConfigJson.toObject(spec).remove(List.of("service_jvm_options", "log_jvm_options"));
+        requested.forEachEntry((member, value) -> require(
+                value.equals(existing.get(member)),
+                "%s holds a cluster with %s %s, not %s; use the same options or another directory",
+                path,
+                member,
+                existing.get(member),
+                value));
+    }
+
+    private static void writeToken(Path file) throws IOException {
+        byte[] token = new byte[TOKEN_BYTES];
+        new SecureRandom().nextBytes(token);
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, HexFormat.of().formatHex(token) + "\n", StandardOpenOption.SYNC);
+    }
+}

@@ -1,0 +1,194 @@
+package dev.untaint.launcher;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/**
+ * Starts, signals and stops the nodes of a cluster as detached processes on this machine. All state is in the cluster
+ * directory, so any process can open it later, and the nodes outlive the caller.
+ */
+public final class LocalCluster {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration START_PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Bounds the shards that start at once, so that each of a thousand JVMs still starts in seconds. */
+    private static final int MAX_STARTING_SHARDS = Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
+
+    private final ClusterDirectory directory;
+    private final ClusterFile clusterFile;
+
+    private LocalCluster(ClusterDirectory directory) {
+        this.directory = directory;
+        this.clusterFile = directory.readClusterFile();
+    }
+
+    /** Writes the cluster's files, or opens them if they match {@code spec}. Starts no node. */
+    public static LocalCluster create(Path directory, ClusterSpec spec) {
+        // Before anything is written, so that the same directory can be tried again with another base port.
+        if (!ClusterDirectory.exists(directory)) {
+            ClusterLayout.createClusterFile(spec, directory.toAbsolutePath())
+                    .nodes()
+                    .forEach(Ports::requireFree);
+        }
+        return new LocalCluster(ClusterDirectory.create(directory, spec));
+    }
+
+    public static LocalCluster open(Path directory) {
+        return new LocalCluster(ClusterDirectory.open(directory));
+    }
+
+    public ClusterDirectory getDirectory() {
+        return directory;
+    }
+
+    public ClusterFile getClusterFile() {
+        return clusterFile;
+    }
+
+    /** Starts every stopped node and returns when all serve. On failure it kills the nodes that it started. */
+    public void up() throws InterruptedException {
+        up(node -> true);
+    }
+
+    /** Like {@link #up()}, for the selected nodes only, such as those of one host. */
+    public void up(Predicate<NodeConfig> selection) throws InterruptedException {
+        List<ProcessHandle> started = new ArrayList<>();
+        try {
+            startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), started);
+        } catch (RuntimeException | InterruptedException e) {
+            killAll(started);
+            throw e;
+        }
+    }
+
+    /** Starts a stopped node and returns its pid without waiting for it to serve. */
+    public long startNode(String name) {
+        return getProcess(name).start(directory.readSpec()).pid();
+    }
+
+    /** Sends SIGKILL and waits for the process to exit. Does nothing if the node is stopped. */
+    public void kill(String name) throws InterruptedException {
+        killAll(findProcess(name).stream().toList());
+    }
+
+    /** Sends SIGTERM and waits for the process to exit. Does nothing if the node is stopped. */
+    public void stop(String name) throws InterruptedException {
+        stopAll(List.of(clusterFile.getNode(name)));
+    }
+
+    /** Sends SIGSTOP, and returns false if the node is not running. */
+    public boolean pause(String name) throws InterruptedException {
+        return getProcess(name).sendSignal("STOP");
+    }
+
+    /** Sends SIGCONT, and returns false if the node is not running. */
+    public boolean resume(String name) throws InterruptedException {
+        return getProcess(name).sendSignal("CONT");
+    }
+
+    /** Stops the shards, which drain into the log, and then the log nodes. The data stays. */
+    public void down() throws InterruptedException {
+        stopAll(clusterFile.getServiceNodes());
+        stopAll(clusterFile.getLogNodes());
+    }
+
+    /** Returns the process of the node, with its pid and CPU time, or empty if the node is stopped. */
+    public Optional<ProcessHandle> findProcess(String name) {
+        return getProcess(name).find();
+    }
+
+    /** Returns the processes of the running nodes by node name. */
+    public Map<String, ProcessHandle> findProcesses() {
+        Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+        for (NodeConfig node : clusterFile.nodes()) {
+            new NodeProcess(directory, node).find().ifPresent(process -> processes.put(node.name(), process));
+        }
+        return processes;
+    }
+
+    private NodeProcess getProcess(String name) {
+        return new NodeProcess(directory, clusterFile.getNode(name));
+    }
+
+    private void startAndAwait(List<NodeConfig> nodes, List<ProcessHandle> started) throws InterruptedException {
+        ClusterSpec spec = directory.readSpec();
+        // Log nodes wait for each other and shards wait for them, so they start first and all at once.
+        Queue<NodeConfig> queued = new ArrayDeque<>(nodes.stream()
+                .sorted(Comparator.comparing(node -> !(node instanceof LogNodeConfig)))
+                .toList());
+        Map<NodeProcess, ProcessHandle> starting = new LinkedHashMap<>();
+        Instant deadline = Instant.now().plus(START_PROGRESS_TIMEOUT);
+        while (!queued.isEmpty() || !starting.isEmpty()) {
+            while (queued.peek() instanceof LogNodeConfig || (!queued.isEmpty() && starting.size() < MAX_STARTING_SHARDS)) {
+                NodeProcess node = new NodeProcess(directory, queued.remove());
+                starting.put(node, node.find().orElseGet(() -> {
+                    started.add(node.start(spec));
+                    return started.getLast();
+                }));
+            }
+            Thread.sleep(POLL_INTERVAL);
+            starting.forEach(LocalCluster::requireAlive);
+            if (starting.keySet().removeIf(node -> Readiness.isReady(node.getNode()))) {
+                deadline = Instant.now().plus(START_PROGRESS_TIMEOUT);
+            } else if (Instant.now().isAfter(deadline)) {
+                NodeProcess node = starting.keySet().iterator().next();
+                throw new LaunchException("node %s did not become ready within %d s; %s"
+                        .formatted(node.getNode().name(), START_PROGRESS_TIMEOUT.toSeconds(), node.describeLogTail()));
+            }
+        }
+    }
+
+    private static void requireAlive(NodeProcess node, ProcessHandle process) {
+        if (NodeProcess.hasExited(process)) {
+            throw new LaunchException("node " + node.getNode().name() + " exited at start-up; " + node.describeLogTail());
+        }
+    }
+
+    private void stopAll(List<? extends NodeConfig> nodes) throws InterruptedException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        for (NodeConfig config : nodes) {
+            NodeProcess node = new NodeProcess(directory, config);
+            node.find().ifPresent(processes::add);
+            if (node.find().filter(NodeProcess::isPaused).isPresent()) {
+                node.sendSignal("CONT");
+            }
+        }
+        processes.forEach(ProcessHandle::destroy);
+        if (!awaitExit(processes)) {
+            killAll(processes);
+        }
+    }
+
+    private static void killAll(Collection<ProcessHandle> processes) throws InterruptedException {
+        processes.forEach(ProcessHandle::destroyForcibly);
+        if (!awaitExit(processes)) {
+            throw new LaunchException("some of the processes " + processes + " did not exit after SIGKILL");
+        }
+    }
+
+    private static boolean awaitExit(Collection<ProcessHandle> processes) throws InterruptedException {
+        Instant deadline = Instant.now().plus(STOP_TIMEOUT);
+        while (!processes.stream().allMatch(NodeProcess::hasExited)) {
+            if (Instant.now().isAfter(deadline)) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.untaint.launcher;
+
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the command line of a node: this JVM's executable and class path, with options for the node's role. */
+final class NodeCommand {
+    /** Set by {@code bin/untaint}: a file of JVM options that name the build's AOT cache and native libraries. */
+    private static final String OPTIONS_FILE_PROPERTY = "untaint.jvmOptionsFile";
+
+    private static final List<String> COMMON_OPTIONS = List.of(
+            "--add-opens=java.base/java.lang=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData");
+
+    private NodeCommand() {}
+
+    static List<String> build(ClusterSpec spec, Path clusterFile, NodeConfig node) {
+        List<String> command = new ArrayList<>();
+        // A session of its own detaches the node from the caller's terminal and process group.
+        command.add("setsid");
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(COMMON_OPTIONS);
+        String optionsFile = System.getProperty(OPTIONS_FILE_PROPERTY);
+        if (optionsFile != null) {
+            command.add("@" + optionsFile);
+        }
+        command.addAll(
+                node instanceof LogNodeConfig
+                        ? getRoleOptions("-XX:+UseG1GC", List.of("-Xms64m", "-XX:MaxGCPauseMillis=20"), spec.logJvmOptions())
+                        : getRoleOptions("-XX:+UseSerialGC", List.of("-Xms32m"), spec.serviceJvmOptions()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
+        command.addAll(getArguments(clusterFile, node));
+        return command;
+    }
+
+    /** Returns the last arguments of the node's command line, which identify its process. */
+    static List<String> getArguments(Path clusterFile, NodeConfig node) {
+        return List.of(clusterFile.toString(), node.name());
+    }
+
+    private static List<String> getRoleOptions(String defaultCollector, List<String> defaults, List<String> overrides) {
+        List<String> options = new ArrayList<>(defaults);
+        // The JVM refuses two collectors, instead of taking the last.
+        if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.add(defaultCollector);
+        }
+        options.addAll(overrides);
+        return options;
+    }
+}
