@@ -1,0 +1,107 @@
+package dev.untaint.runtime.http;
+
+import dev.untaint.api.InvalidRequestException;
+import dev.untaint.core.record.TraceId;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. */
+@SuppressWarnings("ArrayRecordComponent")
+public record CallRequest(String service, String key, String handler, String principal, TraceId traceId, byte[] body) {
+    static final String PATH_PREFIX = "/v1/";
+    static final String PATH_TEMPLATE = PATH_PREFIX + "{service}/{key}/{handler}";
+    static final int MAX_PRINCIPAL_BYTES = 1_024;
+
+    private static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
+    private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+    private static final int TRACEPARENT_LENGTH = 55;
+    private static final int TRACE_ID_START = 3;
+    private static final int TRACE_ID_END = 35;
+
+    /** Decodes a request whose {@code path} starts with {@link #PATH_PREFIX}, or throws {@link InvalidRequestException}. */
+    static CallRequest parse(String path, HttpRequest head, byte[] body) {
+        String[] segments = path.substring(PATH_PREFIX.length()).split("/", -1);
+        if (segments.length != 3 || segments[1].isEmpty()) {
+            throw new InvalidRequestException("the path must be " + PATH_TEMPLATE + ", with percent-encoded segments");
+        }
+        return new CallRequest(
+                decodeSegment(segments[0]),
+                decodeSegment(segments[1]),
+                decodeSegment(segments[2]),
+                parsePrincipal(head.headers()),
+                parseTraceId(head.headers().get(TRACEPARENT)),
+                body);
+    }
+
+    private static String parsePrincipal(HttpHeaders headers) {
+        Iterator<String> values = headers.valueStringIterator(PRINCIPAL);
+        String principal = values.hasNext() ? values.next() : "";
+        if (values.hasNext()) {
+            throw new InvalidRequestException("the Untaint-Principal header is repeated");
+        }
+        if (principal.length() > MAX_PRINCIPAL_BYTES) {
+            throw new InvalidRequestException("Untaint-Principal exceeds its limit of " + MAX_PRINCIPAL_BYTES + " bytes");
+        }
+        return isAscii(principal)
+                ? principal
+                : decodeUtf8(ByteBuffer.wrap(principal.getBytes(StandardCharsets.ISO_8859_1)), "Untaint-Principal");
+    }
+
+    /** W3C Trace Context asks that a malformed header be ignored. */
+    private static TraceId parseTraceId(@Nullable String traceparent) {
+        if (traceparent == null
+                || traceparent.length() < TRACEPARENT_LENGTH
+                || traceparent.charAt(TRACE_ID_START - 1) != '-'
+                || traceparent.charAt(TRACE_ID_END) != '-') {
+            return TraceId.NONE;
+        }
+        return Objects.requireNonNullElse(TraceId.parse(traceparent.substring(TRACE_ID_START, TRACE_ID_END)), TraceId.NONE);
+    }
+
+    /** The library decoders replace invalid UTF-8, which would map distinct keys to one. */
+    private static String decodeSegment(String segment) {
+        if (segment.indexOf('%') < 0 && isAscii(segment)) {
+            return segment;
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(segment.length());
+        int index = 0;
+        while (index < segment.length()) {
+            if (segment.charAt(index) != '%') {
+                bytes.put((byte) segment.charAt(index++));
+            } else if (index + 2 < segment.length()
+                    && HexFormat.isHexDigit(segment.charAt(index + 1))
+                    && HexFormat.isHexDigit(segment.charAt(index + 2))) {
+                bytes.put((byte) HexFormat.fromHexDigits(segment, index + 1, index + 3));
+                index += 3;
+            } else {
+                throw new InvalidRequestException("a '%' in the path is not followed by two hexadecimal digits");
+            }
+        }
+        return decodeUtf8(bytes.flip(), "a path segment");
+    }
+
+    private static String decodeUtf8(ByteBuffer bytes, String description) {
+        try {
+            return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+        } catch (CharacterCodingException e) {
+            throw new InvalidRequestException(description + " is not valid UTF-8");
+        }
+    }
+
+    private static boolean isAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) >= 0x80) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.untaint.runtime.http;
+
+/**
+ * What an {@link HttpServer} accepts.
+ *
+ * @param maxRequestLineBytes a longer request line gets 400
+ * @param maxBodyBytes a larger body gets 400
+ * @param maxTotalBodyBytes a request gets 429 if the bodies of all unanswered requests would exceed this
+ * @param maxConnections a further connection gets 429, and is closed
+ * @param idleTimeoutMillis a connection that has waited this long for its client is closed
+ */
+public record HttpLimits(
+        int maxRequestLineBytes, int maxBodyBytes, long maxTotalBodyBytes, int maxConnections, int idleTimeoutMillis) {
+    /** Larger headers get 400. */
+    static final int MAX_HEADER_BYTES = 16 << 10;
+
+    /** A connection is not read while it has this many unanswered requests. */
+    static final int MAX_PIPELINE_DEPTH = 128;
+
+    /** Returns the default limits for the given key and body sizes. */
+    public static HttpLimits create(int maxKeyBytes, int maxBodyBytes) {
+        // Percent-encoding triples a key.
+        return new HttpLimits(3 * maxKeyBytes + 4_096, maxBodyBytes, Math.max(64 << 20, 2L * maxBodyBytes), 16_384, 300_000);
+    }
+}

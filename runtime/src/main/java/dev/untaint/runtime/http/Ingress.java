@@ -1,0 +1,81 @@
+package dev.untaint.runtime.http;
+
+import dev.untaint.api.ErrorCode;
+import dev.untaint.api.UntaintException;
+import dev.untaint.core.record.Ids;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+
+/** The routes of a shard: calls, health and counters. Confined to the event loop. */
+public final class Ingress implements RequestHandler {
+    private static final AsciiString REQUEST_ID = AsciiString.cached("Untaint-Request-Id");
+    private static final AsciiString REPAIR_EPOCH = AsciiString.cached("Untaint-Repair-Epoch");
+    private static final AsciiString UNDER_REPAIR = AsciiString.cached("Untaint-Under-Repair");
+
+    private final IngressBackend backend;
+
+    public Ingress(IngressBackend backend) {
+        this.backend = backend;
+    }
+
+    @Override
+    public void handle(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
+        int queryStart = head.uri().indexOf('?');
+        String path = queryStart < 0 ? head.uri() : head.uri().substring(0, queryStart);
+        if (!head.method().equals(HttpMethod.POST) || !path.startsWith(CallRequest.PATH_PREFIX)) {
+            respond.accept(getResource(head.method(), path));
+            return;
+        }
+        try {
+            backend.submit(CallRequest.parse(path, head, body), response -> respond.accept(toHttp(response)));
+        } catch (UntaintException e) {
+            respond.accept(Responses.createError(e.code(), String.valueOf(e.getMessage())));
+        }
+    }
+
+    private FullHttpResponse getResource(HttpMethod method, String path) {
+        boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+        return switch (isRead ? path : "") {
+            case "/health/live" -> Responses.createOk("{\"status\":\"live\"}");
+            case "/health/ready" ->
+                backend.isReady()
+                        ? Responses.createOk("{\"status\":\"ready\"}")
+                        : Responses.createError(ErrorCode.UNAVAILABLE, "the shard is recovering, draining or has no lease");
+            case "/v1/counters" -> Responses.createOk("{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");
+            default -> createRouteError(path);
+        };
+    }
+
+    private static FullHttpResponse createRouteError(String path) {
+        FullHttpResponse response = Responses.createError(ErrorCode.INVALID_REQUEST, "call a handler with POST " + CallRequest.PATH_TEMPLATE);
+        if (!path.startsWith(CallRequest.PATH_PREFIX)) {
+            return response.setStatus(HttpResponseStatus.NOT_FOUND);
+        }
+        response.headers().add(HttpHeaderNames.ALLOW, HttpMethod.POST.asciiName());
+        return response.setStatus(HttpResponseStatus.METHOD_NOT_ALLOWED);
+    }
+
+    private static long getCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+
+    private static FullHttpResponse toHttp(CallResponse call) {
+        ErrorCode error = call.error();
+        FullHttpResponse response = error == null
+                ? Responses.createJson(HttpResponseStatus.OK, call.payload())
+                : Responses.createError(error, new String(call.payload(), StandardCharsets.UTF_8));
+        if (call.requestId() != Ids.NONE) {
+            response.headers().add(REQUEST_ID, Ids.formatRequestId(call.requestId())).addInt(REPAIR_EPOCH, call.epoch());
+        }
+        if (call.underRepair()) {
+            response.headers().add(UNDER_REPAIR, "true");
+        }
+        return response;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.untaint.runtime.http;
+
+import java.util.function.Consumer;
+
+/** What the {@link Ingress} needs of its shard. Every method is called on the event loop. */
+public interface IngressBackend {
+    /**
+     * Runs a request, and calls {@code respond} exactly once on the event loop.
+     *
+     * @throws dev.untaint.api.UntaintException instead, if the request is not admitted
+     */
+    void submit(CallRequest request, Consumer<CallResponse> respond);
+
+    /** Returns whether the shard can answer requests now. */
+    boolean isReady();
+
+    /** Returns how many handler invocations have started in this process. */
+    long getCallCount();
+}

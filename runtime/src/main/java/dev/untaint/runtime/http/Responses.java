@@ -1,0 +1,43 @@
+package dev.untaint.runtime.http;
+
+import dev.untaint.api.ErrorCode;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/** Builds JSON responses. */
+final class Responses {
+    /** No response header holds a client's text, so none needs validation. */
+    private static final HttpHeadersFactory HEADERS = DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+    private Responses() {}
+
+    static FullHttpResponse createJson(HttpResponseStatus status, byte[] body) {
+        HttpHeaders headers = HEADERS.newHeaders()
+                .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body), headers, EmptyHttpHeaders.INSTANCE);
+    }
+
+    static FullHttpResponse createOk(String json) {
+        return createJson(HttpResponseStatus.OK, json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static FullHttpResponse createError(ErrorCode code, String message) {
+        StringBuilder json = new StringBuilder("{\"error\":\"").append(code.wireName()).append("\",\"message\":\"");
+        JsonStringEncoder.getInstance().quoteAsString(message, json);
+        byte[] body = json.append("\"}").toString().getBytes(StandardCharsets.UTF_8);
+        return createJson(HttpResponseStatus.valueOf(code.httpStatus()), body);
+    }
+}

@@ -1,0 +1,207 @@
+package dev.untaint.runtime.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.api.ErrorCode;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.transport.NodeEventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IngressTest implements IngressBackend {
+    private static final int MAX_BODY_BYTES = 1_000;
+
+    private final List<CallRequest> requests = new CopyOnWriteArrayList<>();
+    private final List<Runnable> deferredResponses = new CopyOnWriteArrayList<>();
+    private final NodeEventLoop loop = new NodeEventLoop("test");
+    private HttpServer server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 8, 60_000));
+    private volatile boolean ready;
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+        loop.close();
+    }
+
+    @Override
+    public void submit(CallRequest request, Consumer<CallResponse> respond) {
+        requests.add(request);
+        ErrorCode error = request.handler().equals("fail") ? ErrorCode.HANDLER_FAILED : null;
+        Runnable response = () -> respond.accept(new CallResponse(error, request.body(), 0x2a, 3, error == null));
+        if (request.handler().equals("defer")) {
+            deferredResponses.add(response);
+        } else {
+            response.run();
+        }
+    }
+
+    @Override
+    public boolean isReady() {
+        return ready;
+    }
+
+    @Override
+    public long getCallCount() {
+        return requests.size();
+    }
+
+    @Test
+    void decodesRequestAndSetsResponseHeaders() throws IOException {
+        String headers = "Untaint-Principal: zo\u00eb\r\ntraceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r\n";
+
+        String response = exchange(formatPost("/v1/s/a%2Fb+%C3%A9/echo?ignored", headers, "[1]"));
+
+        assertThat(requests).singleElement().extracting(CallRequest::key, CallRequest::principal, CallRequest::traceId)
+                .containsExactly("a/b+\u00e9", "zo\u00eb", new TraceId(10, 11));
+        assertThat(response)
+                .startsWith("HTTP/1.1 200")
+                .contains("Untaint-Request-Id: r000000000000002a", "Untaint-Repair-Epoch: 3", "Untaint-Under-Repair: true")
+                .endsWith("[1]");
+    }
+
+    @Test
+    void escapesErrorMessage() throws IOException {
+        assertThat(exchange(formatPost("/v1/s/k/fail", "", "a\"\n")))
+                .startsWith("HTTP/1.1 422")
+                .endsWith("{\"error\":\"handler_failed\",\"message\":\"a\\\"\\n\"}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "POST /v1/s/k,400", "POST /v1/s//echo,400", "POST /v1/s/%FF/echo,400", "POST /v1/s/%4/echo,400",
+        "POST /v1/s/k/a/b,400", "GET /v1/s/k/echo,405", "GET /,404", "NONSENSE,400"
+    })
+    void rejectsBadRequestLine(String requestLine, int expectedStatus) throws IOException {
+        assertThat(exchange(requestLine + " HTTP/1.1\r\n\r\n")).contains(" " + expectedStatus + " ", "invalid_request");
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void rejectsRepeatedPrincipalAndLongRequestLine() throws IOException {
+        assertThat(exchange(formatPost("/v1/s/k/echo", "Untaint-Principal: a\r\nUntaint-Principal: b\r\n", ""))).contains("400", "repeated");
+        assertThat(exchange(formatPost("/v1/s/" + "k".repeat(300) + "/echo", "", ""))).contains("400", "200 bytes");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        try (Socket socket = connect()) {
+            write(socket, formatPost("/v1/s/k/defer", "", "0"));
+            for (int index = 1; index < 300; index++) {
+                write(socket, formatPost("/v1/s/k/echo", "", "" + index));
+            }
+            await().until(() -> requests.size() >= HttpLimits.MAX_PIPELINE_DEPTH);
+            loop.run(deferredResponses.getFirst());
+
+            for (int index = 0; index < 300; index++) {
+                assertThat(readResponse(socket)).endsWith("\r\n\r\n" + index);
+            }
+        }
+    }
+
+    @Test
+    void rejectsOversizedBodyAndKeepsTheConnection() throws IOException {
+        String chunked = "POST /v1/s/k/echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n%s0\r\n\r\n";
+        try (Socket socket = connect()) {
+            write(socket, formatPost("/v1/s/k/echo", "", "x".repeat(MAX_BODY_BYTES + 1)));
+            write(socket, chunked.formatted("2\r\nab\r\n".repeat(501)) + chunked.formatted("2\r\nab\r\n".repeat(3)));
+
+            assertThat(readResponse(socket)).contains("400", "max_request_body_bytes (1000)");
+            assertThat(readResponse(socket)).contains("400", "max_request_body_bytes (1000)");
+            assertThat(readResponse(socket)).endsWith("\r\n\r\nababab");
+        }
+    }
+
+    @Test
+    void answers429WhileBodiesExceedTheMemoryLimit() throws IOException {
+        String body = "1".repeat(MAX_BODY_BYTES);
+        try (Socket socket = connect()) {
+            write(socket, formatPost("/v1/s/k/defer", "", body));
+            await().until(() -> deferredResponses.size() == 1);
+            assertThat(exchange(formatPost("/v1/s/k/echo", "", body))).contains("429", "overloaded");
+        }
+
+        loop.run(deferredResponses.getFirst());
+        assertThat(exchange(formatPost("/v1/s/k/echo", "", body))).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void refusesSurplusConnectionAndClosesIdleOne() throws IOException {
+        server.close();
+        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1, 2_000));
+        try (Socket first = connect();
+                Socket second = connect()) {
+            assertThat(readResponse(second)).contains("429", "1 connections");
+            assertThat(first.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void honoursExpectContinueAndConnectionClose() throws IOException {
+        try (Socket socket = connect()) {
+            write(socket, "POST /v1/s/k/echo HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: 1\r\n\r\n");
+            assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
+            write(socket, "7");
+            assertThat(readResponse(socket)).contains("connection: close").endsWith("7");
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void reportsHealthAndCounters() throws IOException {
+        assertThat(exchange("GET /health/live HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+        assertThat(exchange("GET /health/ready HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
+        ready = true;
+        assertThat(exchange("GET /health/ready HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+        assertThat(exchange("GET /v1/counters HTTP/1.1\r\n\r\n")).containsPattern("\"calls\":0,\"cpu_nanos\":[1-9]");
+    }
+
+    private HttpServer startServer(HttpLimits limits) {
+        return new HttpServer(loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, new Ingress(this));
+    }
+
+    private Socket connect() throws IOException {
+        Socket socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
+        socket.setSoTimeout(20_000);
+        return socket;
+    }
+
+    private String exchange(String request) throws IOException {
+        try (Socket socket = connect()) {
+            write(socket, request);
+            return readResponse(socket);
+        }
+    }
+
+    private static String formatPost(String path, String headers, String body) {
+        return "POST " + path + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private static void write(Socket socket, String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String readResponse(Socket socket) throws IOException {
+        InputStream input = socket.getInputStream();
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            int next = input.read();
+            assertThat(next).as("the byte after %s", head).isNotNegative();
+            head.append((char) next);
+        }
+        var length = Pattern.compile("content-length: (\\d+)").matcher(head);
+        return head + new String(input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0), StandardCharsets.UTF_8);
+    }
+}
