@@ -1,6 +1,6 @@
 package dev.untaint.oracle;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -41,7 +41,7 @@ final class ShardHistory {
     private final IntArrayList stepEpochs = new IntArrayList();
 
     private final Chains opLists = new Chains();
-    private final ByteArrayList opKinds = new ByteArrayList();
+    private byte[] opKinds = new byte[0];
     private final LongArrayList opArguments = new LongArrayList();
     private final IntArrayList opSteps = new IntArrayList();
     private final List<Value> otherValues = new ArrayList<>();
@@ -124,7 +124,8 @@ final class ShardHistory {
     @SuppressWarnings("EnumOrdinal")
     private void addOp(int list, OpKind kind, long argument) {
         opLists.append(list);
-        opKinds.add((byte) kind.ordinal());
+        opKinds = ByteArrays.grow(opKinds, getOpCount() + 1);
+        opKinds[getOpCount()] = (byte) kind.ordinal();
         opArguments.add(argument);
         opSteps.add(getStepCount() - 1);
     }
@@ -190,11 +191,11 @@ final class ShardHistory {
     }
 
     int getOpCount() {
-        return opKinds.size();
+        return opSteps.size();
     }
 
     OpKind getKind(int op) {
-        return KINDS[opKinds.getByte(op)];
+        return KINDS[opKinds[op]];
     }
 
     long getArgument(int op) {
