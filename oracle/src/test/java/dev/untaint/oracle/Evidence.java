@@ -1,0 +1,74 @@
+package dev.untaint.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Builds a history on one shard, in which the principal {@code "forger-N"} is the selector of repair N. */
+final class Evidence {
+    static final String SERVICE = "bank";
+    static final ShardId SHARD = new ShardId(SERVICE, 0);
+    static final OperationEvaluator KEEP_MAXIMUM = (_, _, current, argument) ->
+            current instanceof Value.Int(long number) && number > ((Value.Int) argument).number() ? current : argument;
+
+    private final List<Consumer<Oracle>> records = new ArrayList<>();
+    private final List<Repair> repairs = new ArrayList<>();
+
+    static Op get(String field) {
+        return new Op.Get(field, Op.Get.UNKNOWN_VERSION);
+    }
+
+    static Op set(String field, long number) {
+        return new Op.Set(field, Value.of(number));
+    }
+
+    static Op keepMaximum(String field, long argument, long result) {
+        return new Op.Apply(field, "keep_maximum", Value.of(argument), Value.of(result));
+    }
+
+    Evidence addForgedStep(long requestId, String key, Op... ops) {
+        return addStep(requestId, "forger-" + (repairs.size() + 1), key, ops);
+    }
+
+    Evidence addStep(long requestId, String key, Op... ops) {
+        return addStep(requestId, "user", key, ops);
+    }
+
+    Evidence addStep(long requestId, String principal, String key, Op... ops) {
+        Step step = new Step(SHARD, records.size() + 1, key, requestId, RequestIds.NONE, principal, "", List.of(ops));
+        records.add(oracle -> oracle.addStep(step));
+        return this;
+    }
+
+    /** Adds a repair and its activation; the first of {@code members} is reported as marked. */
+    Evidence addRepair(long... members) {
+        int epoch = repairs.size() + 1;
+        long position = records.size() + 1;
+        Selector selector = Selector.ofPrincipal("forger-" + epoch, Long.MIN_VALUE, Long.MAX_VALUE);
+        repairs.add(new Repair(selector, members, members.length == 0 ? members : new long[] {members[0]}));
+        records.add(oracle -> oracle.addActivation(SHARD, position, epoch));
+        return this;
+    }
+
+    Oracle createOracle() {
+        Oracle oracle = new Oracle(repairs, KEEP_MAXIMUM);
+        records.forEach(record -> record.accept(oracle));
+        return oracle;
+    }
+
+    Verification replay() {
+        return createOracle().replay();
+    }
+
+    /** Returns the checks that fail, without the check of reported changes. */
+    Set<Check> findFailedChecks() {
+        return findFailedChecks(replay());
+    }
+
+    static Set<Check> findFailedChecks(Verification verification) {
+        Set<Check> checks = verification.finish().violationCounts().keySet();
+        checks.remove(Check.CHANGES);
+        return checks;
+    }
+}
