@@ -1,12 +1,18 @@
 package dev.untaint.core.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. Invalid input throws {@link MalformedDataException}. Not thread-safe. */
 public final class ByteReader {
-    private final byte[] bytes;
-    private final int limit;
+    private static final VarHandle FIXED_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private byte[] bytes;
+    private int limit;
     private int position;
 
     public ByteReader(byte[] bytes) {
@@ -19,8 +25,25 @@ public final class ByteReader {
         this.limit = offset + length;
     }
 
+    /** Reuses this reader for another input. */
+    public void reset(byte[] input, int offset, int length) {
+        bytes = input;
+        position = offset;
+        limit = offset + length;
+    }
+
+    /** Returns the backing array, in which {@link #getPosition} is an index. */
+    public byte[] getArray() {
+        return bytes;
+    }
+
     public int getPosition() {
         return position;
+    }
+
+    /** Returns to a position that {@link #getPosition} gave. */
+    public void seek(int earlierPosition) {
+        position = earlierPosition;
     }
 
     public boolean hasRemaining() {
@@ -32,6 +55,15 @@ public final class ByteReader {
             throw new MalformedDataException("input ends at position " + position);
         }
         return bytes[position++] & 0xFF;
+    }
+
+    /** Reads 8 bytes in little-endian order. */
+    public long readFixedLong() {
+        if (limit - position < Long.BYTES) {
+            throw new MalformedDataException("input ends within the 8 bytes at position " + position);
+        }
+        position += Long.BYTES;
+        return (long) FIXED_LONG.get(bytes, position - Long.BYTES);
     }
 
     public long readUnsigned() {

@@ -40,6 +40,14 @@ public final class ByteWriter {
         bytes[size++] = (byte) value;
     }
 
+    /** Writes 8 bytes in little-endian order. */
+    public void writeFixedLong(long value) {
+        reserve(Long.BYTES);
+        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+            bytes[size++] = (byte) (value >>> shift);
+        }
+    }
+
     public void writeUnsigned(long value) {
         reserve(MAX_VARINT_BYTES);
         long rest = value;

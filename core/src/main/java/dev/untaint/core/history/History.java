@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * exclude {@code toOffset}, and visitors get each record once, in offset order, until they return false.
  */
 public interface History {
+    /** {@link #findFirstOffset} rounds its time down to a multiple of this. */
+    long TIME_RESOLUTION_MILLIS = 250;
+
     /** Returns the offset before which records have expired, or 0. */
     long getStartOffset();
 
@@ -17,7 +20,8 @@ public interface History {
 
     /**
      * Returns an offset before which every record was appended, and every id in a record was created, before
-     * {@code timeMillis}. It may be smaller than necessary by about a second of records, and is 0 if nothing is older.
+     * {@code timeMillis}. It is 0 if nothing is older, or if a record that is not older has expired. Ids within query
+     * batches are not considered.
      */
     long findFirstOffset(long timeMillis);
 
@@ -26,7 +30,17 @@ public interface History {
 
     void scanQueryBatches(long fromOffset, long toOffset, Predicate<StoredRecord> visitor);
 
-    void find(Index index, long term, long fromOffset, long toOffset, Predicate<StoredRecord> visitor);
+    /** Visits the records of a term from {@link Terms}. */
+    default void find(Index index, long term, long fromOffset, long toOffset, Predicate<StoredRecord> visitor) {
+        HistoryReader reader = createReader();
+        reader.visitOffsets(index, term, false, fromOffset, toOffset, offset -> {
+            StoredRecord record = reader.readRecord(offset);
+            return record == null || visitor.test(record);
+        });
+    }
+
+    /** Returns a reader for many lookups by one thread. It sees later appends, and holds nothing that needs closing. */
+    HistoryReader createReader();
 
     /** Returns about {@code maxBytes} of the stream after {@code afterPosition}, or of its base state. */
     StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes);

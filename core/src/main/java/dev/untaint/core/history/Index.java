@@ -12,7 +12,7 @@ public enum Index {
     KEY,
     /** By principal: steps. */
     PRINCIPAL,
-    /** By trace id: steps. */
+    /** By trace id: the steps that have one. */
     TRACE,
     /** By epoch: the records that the repair wrote. */
     REPAIR

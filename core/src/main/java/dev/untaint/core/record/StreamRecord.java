@@ -1,14 +1,13 @@
 package dev.untaint.core.record;
 
 import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a shard's stream. The stream alone determines the shard's store. Positions count from 1. */
 public sealed interface StreamRecord {
-    Codec<StreamRecord> CODEC = Codecs.get(StreamRecord.class);
+    Codec<StreamRecord> CODEC = new StreamRecordCodec();
 
     /** A record that a repair wrote. */
     sealed interface RepairRecord extends StreamRecord {

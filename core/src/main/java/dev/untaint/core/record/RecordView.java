@@ -1,0 +1,244 @@
+package dev.untaint.core.record;
+
+import static dev.untaint.core.record.StreamRecordCodec.COMPENSATED_TAG;
+import static dev.untaint.core.record.StreamRecordCodec.HAS_DUE_TIME;
+import static dev.untaint.core.record.StreamRecordCodec.HAS_INPUT;
+import static dev.untaint.core.record.StreamRecordCodec.HAS_PARENT;
+import static dev.untaint.core.record.StreamRecordCodec.HAS_TRACE;
+import static dev.untaint.core.record.StreamRecordCodec.OUTCOME_SHIFT;
+import static dev.untaint.core.record.StreamRecordCodec.STEP;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.record.StreamRecord.Compensated;
+import dev.untaint.core.record.StreamRecord.FieldChange;
+import dev.untaint.core.record.StreamRecord.Step;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flyweight over one record of {@link StreamRecord#CODEC}. It reads steps and compensation records without
+ * allocation, and decodes the other types. Everything that it returns, except decoded objects, is valid until the next
+ * {@link #wrap}. Invalid input throws {@link MalformedDataException}. Not thread-safe.
+ */
+public final class RecordView {
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    private final ByteReader reader;
+    private final OpCursor ops;
+    private final ByteSlice principal = new ByteSlice();
+    private final ByteSlice callPath = new ByteSlice();
+    private final ByteSlice key = new ByteSlice();
+    private final ByteSlice handler = new ByteSlice();
+    private final ByteSlice input = new ByteSlice();
+    private @Nullable StreamRecord otherRecord;
+    private int header;
+    private int epoch;
+    private int opCount;
+    private int opsPosition;
+    private long requestId;
+    private long parentId;
+    private long traceHigh;
+    private long traceLow;
+    private long timeMillis;
+    private long childDueMillis;
+    private long changedFieldTotal;
+
+    public RecordView() {
+        this(new ByteReader(new byte[0]));
+    }
+
+    /** Creates a view whose {@link #readHeader} reads at the position of {@code reader}. */
+    RecordView(ByteReader reader) {
+        this.reader = reader;
+        this.ops = new OpCursor(reader);
+    }
+
+    /**
+     * Checks the {@code records} of an append message, so that neither indexing nor decoding them can fail.
+     *
+     * @throws MalformedDataException unless they are exactly {@code recordCount} valid records
+     */
+    public static void validateRecords(byte[] records, int recordCount) {
+        ByteReader frames = new ByteReader(records);
+        RecordView view = new RecordView();
+        int actualCount = 0;
+        for (; frames.hasRemaining(); actualCount++) {
+            int length = frames.skipBytes();
+            view.wrap(records, frames.getPosition() - length, length).validate();
+        }
+        if (actualCount != recordCount) {
+            throw new MalformedDataException("recordCount is " + recordCount + ", but there are " + actualCount);
+        }
+    }
+
+    public RecordView wrap(byte[] bytes, int offset, int length) {
+        reader.reset(bytes, offset, length);
+        readHeader();
+        return this;
+    }
+
+    public boolean isStep() {
+        return header >= STEP;
+    }
+
+    public boolean isCompensated() {
+        return header == COMPENSATED_TAG;
+    }
+
+    public boolean isQueryBatch() {
+        return otherRecord instanceof StreamRecord.QueryBatch;
+    }
+
+    public boolean isRepairRecord() {
+        return isCompensated() || otherRecord instanceof StreamRecord.RepairRecord;
+    }
+
+    /** Returns whether the record is the first step of a child request. */
+    public boolean isChildMarker() {
+        return hasFlag(HAS_DUE_TIME);
+    }
+
+    /** Returns the epoch of a step or of a repair's record, else 0. */
+    public int getEpoch() {
+        return epoch;
+    }
+
+    /** Returns the id of a step's request, else {@link Ids#NONE}. */
+    public long getRequestId() {
+        return requestId;
+    }
+
+    /** Returns the key of a step or of a compensation record. */
+    public ByteSlice getKey() {
+        return key;
+    }
+
+    /** Only for steps, like the getters that follow. */
+    public long getParentId() {
+        return parentId;
+    }
+
+    public ByteSlice getPrincipal() {
+        return principal;
+    }
+
+    public TraceId getTraceId() {
+        return hasFlag(HAS_TRACE) ? new TraceId(traceHigh, traceLow) : TraceId.NONE;
+    }
+
+    public RequestInfo decodeRequest() {
+        return new RequestInfo(requestId, parentId, principal.toString(), getTraceId());
+    }
+
+    /** Returns the view's one cursor, before the first operation. Records of other types have no operations. */
+    public OpCursor rewindOps() {
+        reader.seek(opsPosition);
+        ops.reset(requestId, opCount);
+        return ops;
+    }
+
+    /** Decodes the whole record. This moves the cursor. */
+    public StreamRecord decode() {
+        if (otherRecord != null) {
+            return otherRecord;
+        }
+        return isStep() ? decodeStep() : decodeCompensated();
+    }
+
+    void readHeader() {
+        int start = reader.getPosition();
+        header = reader.readByte();
+        otherRecord = null;
+        requestId = Ids.NONE;
+        if (isStep()) {
+            readStepHeader();
+        } else if (isCompensated()) {
+            epoch = (int) reader.readUnsigned();
+            changedFieldTotal = reader.readUnsigned();
+            key.read(reader);
+        } else {
+            reader.seek(start);
+            otherRecord = StreamRecordCodec.readDerived(reader);
+            epoch = otherRecord instanceof StreamRecord.RepairRecord repairRecord ? repairRecord.epoch() : 0;
+        }
+        opCount = otherRecord == null ? reader.readLength() : 0;
+        opsPosition = reader.getPosition();
+    }
+
+    private void readStepHeader() {
+        if (getOutcomeCode() > OUTCOMES.length) {
+            throw new MalformedDataException("unknown outcome code " + getOutcomeCode());
+        }
+        requestId = reader.readFixedLong();
+        parentId = hasFlag(HAS_PARENT) ? requestId - reader.readSigned() : Ids.NONE;
+        if (hasFlag(HAS_TRACE)) {
+            traceHigh = reader.readFixedLong();
+            traceLow = reader.readFixedLong();
+        }
+        timeMillis = Ids.getTimeMillis(requestId) + reader.readSigned();
+        childDueMillis = hasFlag(HAS_DUE_TIME) ? timeMillis - reader.readSigned() : 0;
+        epoch = (int) reader.readUnsigned();
+        principal.read(reader);
+        callPath.read(reader);
+        key.read(reader);
+        handler.read(reader);
+        if (hasFlag(HAS_INPUT)) {
+            input.read(reader);
+        }
+    }
+
+    private boolean hasFlag(int flag) {
+        return isStep() && (header & flag) != 0;
+    }
+
+    private int getOutcomeCode() {
+        return (header - STEP) >>> OUTCOME_SHIFT;
+    }
+
+    private void validate() {
+        for (OpCursor cursor = rewindOps(); cursor.next(); ) {
+            if (isCompensated()) {
+                requirePut(cursor);
+            }
+        }
+        if (reader.hasRemaining()) {
+            throw new MalformedDataException("unexpected bytes after position " + reader.getPosition());
+        }
+    }
+
+    private static void requirePut(OpCursor cursor) {
+        if (cursor.getKind() != OpCursor.Kind.PUT) {
+            throw new MalformedDataException("a compensation record has an operation of kind " + cursor.getKind());
+        }
+    }
+
+    private Step decodeStep() {
+        List<Op> decodedOps = new ArrayList<>(opCount);
+        for (OpCursor cursor = rewindOps(); cursor.next(); ) {
+            decodedOps.add(cursor.decode());
+        }
+        return new Step(
+                decodeRequest(),
+                callPath.toString(),
+                key.toString(),
+                handler.toString(),
+                timeMillis,
+                epoch,
+                decodedOps,
+                hasFlag(HAS_INPUT) ? input.toByteArray() : null,
+                childDueMillis,
+                getOutcomeCode() == 0 ? null : OUTCOMES[getOutcomeCode() - 1]);
+    }
+
+    private Compensated decodeCompensated() {
+        List<FieldChange> changes = new ArrayList<>(opCount);
+        for (OpCursor cursor = rewindOps(); cursor.next(); ) {
+            requirePut(cursor);
+            Op.Put put = (Op.Put) cursor.decode();
+            changes.add(new FieldChange(put.field(), put.before(), put.after()));
+        }
+        return new Compensated(epoch, key.toString(), changes, changedFieldTotal);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.record.StreamRecord.Compensated;
+import dev.untaint.core.record.StreamRecord.Step;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The encoding of a {@link StreamRecord}. Steps and compensation records are frequent, so they have the layouts below,
+ * which {@link RecordView} reads. The other types have the encoding that {@link Codecs} derives.
+ *
+ * <pre>
+ * step:        | 1 | outcome + 1, or 0 (3) | due time | input | trace | parent |   one byte, the last four are flags
+ *              request id (8 bytes), [id - parent id], [trace id (16 bytes)], time - the id's time, [time - due time],
+ *              epoch, principal, call path, key, handler, [input], operations
+ * compensated: 7, epoch, changed field total, key, changes as puts
+ * </pre>
+ */
+final class StreamRecordCodec implements Codec<StreamRecord> {
+    static final int STEP = 0x80;
+    static final int HAS_PARENT = 1;
+    static final int HAS_TRACE = 2;
+    static final int HAS_INPUT = 4;
+    static final int HAS_DUE_TIME = 8;
+    static final int OUTCOME_SHIFT = 4;
+    static final int COMPENSATED_TAG = 7;
+
+    private static final Codec<StreamRecord> DERIVED = Codecs.get(StreamRecord.class);
+
+    static StreamRecord readDerived(ByteReader reader) {
+        StreamRecord record = DERIVED.read(reader);
+        if (record instanceof Step) {
+            throw new MalformedDataException("a step before position " + reader.getPosition() + " has no header");
+        }
+        return record;
+    }
+
+    @Override
+    public void write(ByteWriter writer, StreamRecord record) {
+        switch (record) {
+            case Step step -> writeStep(writer, step);
+            case Compensated compensated -> writeCompensated(writer, compensated);
+            default -> DERIVED.write(writer, record);
+        }
+    }
+
+    @Override
+    public StreamRecord read(ByteReader reader) {
+        RecordView view = new RecordView(reader);
+        view.readHeader();
+        return view.decode();
+    }
+
+    private static void writeStep(ByteWriter writer, Step step) {
+        RequestInfo request = step.request();
+        int header = createHeader(step);
+        writer.writeByte(header);
+        writer.writeFixedLong(request.id());
+        if ((header & HAS_PARENT) != 0) {
+            writer.writeSigned(request.id() - request.parentId());
+        }
+        if ((header & HAS_TRACE) != 0) {
+            writer.writeFixedLong(request.traceId().high());
+            writer.writeFixedLong(request.traceId().low());
+        }
+        writer.writeSigned(step.timeMillis() - Ids.getTimeMillis(request.id()));
+        if ((header & HAS_DUE_TIME) != 0) {
+            writer.writeSigned(step.timeMillis() - step.childDueMillis());
+        }
+        writer.writeUnsigned(step.epoch());
+        writer.writeString(request.principal());
+        writer.writeString(step.callPath());
+        writer.writeString(step.key());
+        writer.writeString(step.handler());
+        if (step.input() != null) {
+            writer.writeBytes(step.input());
+        }
+        OpCursor.writeOps(writer, request.id(), step.ops());
+    }
+
+    private static int createHeader(Step step) {
+        return STEP
+                | (step.request().parentId() == Ids.NONE ? 0 : HAS_PARENT)
+                | (step.request().traceId().equals(TraceId.NONE) ? 0 : HAS_TRACE)
+                | (step.input() == null ? 0 : HAS_INPUT)
+                | (step.childDueMillis() == 0 ? 0 : HAS_DUE_TIME)
+                | (step.outcome() == null ? 0 : step.outcome().ordinal() + 1) << OUTCOME_SHIFT;
+    }
+
+    private static void writeCompensated(ByteWriter writer, Compensated compensated) {
+        writer.writeByte(COMPENSATED_TAG);
+        writer.writeUnsigned(compensated.epoch());
+        writer.writeUnsigned(compensated.changedFieldTotal());
+        writer.writeString(compensated.key());
+        List<Op> puts = new ArrayList<>(compensated.changes().size());
+        for (StreamRecord.FieldChange change : compensated.changes()) {
+            puts.add(new Op.Put(change.field(), change.before(), change.after()));
+        }
+        OpCursor.writeOps(writer, Ids.NONE, puts);
+    }
+}
