@@ -1,0 +1,84 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+
+/** The messages among shards. Each may be lost or reordered. Only a delivery is ever sent again. Tags 64-127. */
+public sealed interface CallMessage extends Message {
+    /** A client's request, on its way to the owner of its key. */
+    @Tag(64)
+    record Forward(long callId, String key, String handler, String principal, TraceId traceId, byte[] input)
+            implements CallMessage {}
+
+    /**
+     * A synchronous call.
+     *
+     * @param callId unique for the sender, also across restarts
+     * @param queryHandler the kind of handler that the caller expects, which decided what the caller waited for
+     * @param callBudget how many further calls the callee's subtree may make
+     */
+    @Tag(65)
+    record Invoke(
+            long callId,
+            RequestInfo request,
+            int epoch,
+            String callPath,
+            String key,
+            String handler,
+            boolean queryHandler,
+            byte[] input,
+            int callBudget)
+            implements CallMessage {}
+
+    /**
+     * The end of a synchronous call. In a query, {@code REQUEST_UNDONE} means that it must restart in {@code epoch}.
+     *
+     * @param body the output, or the UTF-8 message of a failure
+     * @param confirmed false if a {@link Confirm} follows
+     * @param callCount the calls that the callee's subtree made
+     * @param pausedMillis the time spent in sleeps and fences, which is no sign of overload
+     * @param saturated a shard in the subtree has a backlog, so the root must admit fewer commands
+     */
+    @Tag(66)
+    record Reply(
+            long callId,
+            Outcome outcome,
+            byte[] body,
+            int epoch,
+            boolean underRepair,
+            boolean confirmed,
+            int callCount,
+            long pausedMillis,
+            boolean saturated)
+            implements CallMessage {}
+
+    /** The response to a {@link Forward}. */
+    @Tag(67)
+    record ForwardReply(long callId, Outcome outcome, long requestId, int epoch, boolean underRepair, byte[] body)
+            implements CallMessage {}
+
+    /** The reads of these calls' subtrees are durable, or else may have been lost. It may overtake a reply. */
+    @Tag(68)
+    record Confirm(long[] callIds, boolean durable) implements CallMessage {}
+
+    /** The call or forwarded request is still in progress, which restarts the sender's timeout. */
+    @Tag(69)
+    record KeepAlive(long callId) implements CallMessage {}
+
+    /**
+     * A child request.
+     *
+     * @param watermarkMillis the sender has durably completed all its child requests for this receiver that were due
+     *     earlier, and creates no more of them
+     */
+    @Tag(70)
+    record Deliver(
+            RequestInfo request, int epoch, String key, String handler, byte[] input, long dueMillis, long watermarkMillis)
+            implements CallMessage {}
+
+    /** The child request has ended, and will never start again. */
+    @Tag(71)
+    record ChildEnded(long childId, Outcome outcome, boolean saturated) implements CallMessage {}
+}

@@ -1,0 +1,143 @@
+package dev.untaint.core.record;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.MalformedDataException;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * The encoding of {@link StreamRecord.QueryBatch#compressedReads}: one zstd frame of a version, a count and columns.
+ *
+ * <p>Times, epochs and key versions are differences from the previous read. Principals, keys and op lists are
+ * dictionary-coded: 0 for a new value, which follows in a column of its own, else its index plus 1. Thread-safe.
+ */
+public final class QueryReads {
+    private static final int FORMAT_VERSION = 1;
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int MAX_DECODED_BYTES = 256 << 20;
+    private static final int ID_SUFFIX_BITS = 23;
+    private static final int SEQUENCE_BITS = 9;
+    private static final Codec<String> STRING_CODEC = Codecs.get(String.class);
+    private static final Codec<List<Op>> OPS_CODEC = Codecs.createListCodec(Codecs.get(Op.class));
+
+    private QueryReads() {}
+
+    public static byte[] encode(List<QueryRead> reads) {
+        ByteWriter output = new ByteWriter(64 + reads.size() * 16);
+        output.writeByte(FORMAT_VERSION);
+        output.writeUnsigned(reads.size());
+        writeDifferences(output, reads, read -> read.requestId() >>> ID_SUFFIX_BITS);
+        for (QueryRead read : reads) {
+            output.writeUnsigned((read.requestId() & ((1 << ID_SUFFIX_BITS) - 1)) >>> SEQUENCE_BITS);
+        }
+        for (QueryRead read : reads) {
+            output.writeUnsigned(read.requestId() & ((1 << SEQUENCE_BITS) - 1));
+        }
+        writeDifferences(output, reads, QueryRead::epoch);
+        writeDifferences(output, reads, QueryRead::keyVersion);
+        writeDictionary(output, reads, QueryRead::principal, STRING_CODEC);
+        writeDictionary(output, reads, QueryRead::key, STRING_CODEC);
+        writeDictionary(output, reads, QueryRead::ops, OPS_CODEC);
+        return Zstd.compress(output.toByteArray(), COMPRESSION_LEVEL);
+    }
+
+    /** Throws {@link MalformedDataException} if {@code compressedReads} is not a result of {@link #encode}. */
+    public static List<QueryRead> decode(byte[] compressedReads) {
+        ByteReader input = new ByteReader(decompress(compressedReads));
+        int version = input.readByte();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedDataException("query batch has format version " + version);
+        }
+        int count = input.readLength();
+        long[] ids = readDifferences(input, count);
+        for (int index = 0; index < count; index++) {
+            ids[index] = ids[index] << ID_SUFFIX_BITS | input.readUnsigned() << SEQUENCE_BITS;
+        }
+        for (int index = 0; index < count; index++) {
+            ids[index] |= input.readUnsigned();
+        }
+        long[] epochs = readDifferences(input, count);
+        long[] keyVersions = readDifferences(input, count);
+        List<String> principals = readDictionary(input, count, STRING_CODEC);
+        List<String> keys = readDictionary(input, count, STRING_CODEC);
+        List<List<Op>> ops = readDictionary(input, count, OPS_CODEC);
+        List<QueryRead> reads = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            reads.add(new QueryRead(
+                    ids[index], principals.get(index), (int) epochs[index], keys.get(index), keyVersions[index], ops.get(index)));
+        }
+        return reads;
+    }
+
+    private static byte[] decompress(byte[] frame) {
+        try {
+            long size = Zstd.getFrameContentSize(frame);
+            if (size <= 0 || size > MAX_DECODED_BYTES) {
+                throw new MalformedDataException("query batch has content size " + size);
+            }
+            return Zstd.decompress(frame, (int) size);
+        } catch (ZstdException | IndexOutOfBoundsException error) {
+            throw new MalformedDataException("query batch is not a zstd frame", error);
+        }
+    }
+
+    private static void writeDifferences(ByteWriter output, List<QueryRead> reads, ToLongFunction<QueryRead> column) {
+        long previous = 0;
+        for (QueryRead read : reads) {
+            long value = column.applyAsLong(read);
+            output.writeSigned(value - previous);
+            previous = value;
+        }
+    }
+
+    private static long[] readDifferences(ByteReader input, int count) {
+        long[] values = new long[count];
+        long previous = 0;
+        for (int index = 0; index < count; index++) {
+            previous += input.readSigned();
+            values[index] = previous;
+        }
+        return values;
+    }
+
+    private static <T> void writeDictionary(
+            ByteWriter output, List<QueryRead> reads, Function<QueryRead, T> column, Codec<T> codec) {
+        Object2IntOpenHashMap<T> codes = new Object2IntOpenHashMap<>(reads.size());
+        ByteWriter newValues = new ByteWriter();
+        for (QueryRead read : reads) {
+            T value = column.apply(read);
+            int code = codes.putIfAbsent(value, codes.size() + 1);
+            output.writeUnsigned(code);
+            if (code == 0) {
+                codec.write(newValues, value);
+            }
+        }
+        output.writeRaw(newValues.getArray(), 0, newValues.size());
+    }
+
+    private static <T> List<T> readDictionary(ByteReader input, int count, Codec<T> codec) {
+        long[] codes = new long[count];
+        for (int index = 0; index < count; index++) {
+            codes[index] = input.readUnsigned();
+        }
+        List<T> dictionary = new ArrayList<>();
+        List<T> values = new ArrayList<>(count);
+        for (long code : codes) {
+            if (code == 0) {
+                dictionary.add(codec.read(input));
+            } else if (code < 0 || code > dictionary.size()) {
+                throw new MalformedDataException("dictionary code " + code + " exceeds " + dictionary.size());
+            }
+            values.add(code == 0 ? dictionary.getLast() : dictionary.get((int) code - 1));
+        }
+        return values;
+    }
+}

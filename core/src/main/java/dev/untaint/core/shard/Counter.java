@@ -1,0 +1,27 @@
+package dev.untaint.core.shard;
+
+/** What a shard counts, from the start of its process. */
+public enum Counter {
+    REQUESTS_ADMITTED,
+    REQUESTS_OVERLOADED,
+    REQUESTS_FORWARDED,
+    CALLS,
+    CALLS_TIMED_OUT,
+    CALLS_UNDONE,
+    CALLS_HELD,
+    STEPS,
+    QUERY_RESTARTS,
+    QUERY_READS_LOST,
+    CHILD_DELIVERIES,
+    CHILDREN_FAILED,
+    CHILDREN_DROPPED,
+    EFFECTS_EXECUTED,
+    EFFECT_ATTEMPTS_FAILED,
+    FIELDS_COMPENSATED,
+    APPENDS,
+    APPENDED_BYTES,
+    APPEND_RETRANSMISSIONS,
+    CACHE_MISSES,
+    STREAM_OPENS,
+    STORE_WIPES
+}

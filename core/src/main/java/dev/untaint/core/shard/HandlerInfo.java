@@ -1,0 +1,9 @@
+package dev.untaint.core.shard;
+
+/**
+ * What the shard must know of a handler.
+ *
+ * @param query the handler only reads, and calls only query handlers
+ * @param exposed clients may call it
+ */
+public record HandlerInfo(boolean query, boolean exposed) {}

@@ -1,0 +1,28 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Value;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A service's own code, as the shard sees it. The shard calls on its owner thread, and no method may block. */
+public interface ServiceCode {
+    /** Returns null if the service has no handler {@code name}. */
+    @Nullable HandlerInfo findHandler(String name);
+
+    /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
+    Execution createExecution(Invocation invocation);
+
+    /** Also called from handlers' threads. */
+    boolean hasOperation(String name);
+
+    /** Returns the result of a known operation. It is pure, and also called from handlers' threads. */
+    Value applyOperation(String name, Value current, Value argument);
+
+    /** Starts one attempt. {@code onCompletion} gets whether it succeeded, once, later, on the owner thread. */
+    void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
+
+    boolean hasCompensator(String type);
+
+    /** Like {@link #executeEffect}, for the compensator. */
+    void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
+}

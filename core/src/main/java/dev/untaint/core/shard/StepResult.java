@@ -1,0 +1,21 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Outcome;
+import java.util.List;
+
+/** How a step ends. */
+public sealed interface StepResult {
+    /** The call ends with {@code output}. */
+    record Return(byte[] output) implements StepResult {}
+
+    /** The call fails. The step's writes, sends and emits are discarded. */
+    record Fail(Outcome outcome, String message) implements StepResult {}
+
+    /** The calls run in parallel, and the next step starts when all have ended. */
+    record Call(List<CallTarget> targets) implements StepResult {}
+
+    record Sleep(long millis) implements StepResult {}
+
+    /** See {@link StepContext#needsConfirmations}. */
+    record AwaitConfirmations() implements StepResult {}
+}

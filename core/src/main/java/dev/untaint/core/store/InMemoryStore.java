@@ -1,0 +1,61 @@
+package dev.untaint.core.store;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A store on the heap, for tests and the simulator. Thread-safe. */
+public final class InMemoryStore implements Store {
+    private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    private long appliedPosition;
+
+    /** Returns an independent copy, which can stand for an old disk. */
+    public synchronized InMemoryStore copy() {
+        InMemoryStore copy = new InMemoryStore();
+        copy.entries.putAll(entries);
+        copy.appliedPosition = appliedPosition;
+        return copy;
+    }
+
+    @Override
+    public synchronized long getAppliedPosition() {
+        return appliedPosition;
+    }
+
+    @Override
+    public synchronized byte @Nullable [] get(byte[] key) {
+        return entries.get(key);
+    }
+
+    @Override
+    public synchronized void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+        for (Map.Entry<byte[], byte[]> entry : entries.tailMap(prefix, true).entrySet()) {
+            if (!StoreLayout.hasPrefix(entry.getKey(), prefix) || !visitor.test(entry.getKey(), entry.getValue())) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public synchronized void write(List<Mutation> mutations, long appliedPosition) {
+        for (Mutation mutation : mutations) {
+            byte[] value = mutation.value();
+            if (value == null) {
+                entries.remove(mutation.key());
+            } else {
+                entries.put(mutation.key(), value);
+            }
+        }
+        this.appliedPosition = appliedPosition;
+    }
+
+    @Override
+    public synchronized void wipe() {
+        entries.clear();
+        appliedPosition = 0;
+    }
+}

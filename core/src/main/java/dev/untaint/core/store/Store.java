@@ -1,0 +1,29 @@
+package dev.untaint.core.store;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map of byte strings that caches a shard's stream.
+ *
+ * <p>Any thread may read, also during a write or a wipe. Writes and wipes come from background threads, one at a time.
+ * A crash may lose any suffix of the writes, so they need no fsync. Each method throws {@link CorruptStoreException}
+ * if the data is damaged. A write that throws anything else, as on a full disk, is retried. Keys that start with a
+ * zero byte are free for the implementation's own use.
+ */
+public interface Store {
+    /** Returns the {@code appliedPosition} of the last write, or 0 if the store is empty. */
+    long getAppliedPosition();
+
+    byte @Nullable [] get(byte[] key);
+
+    /** Visits the entries whose keys start with {@code prefix}, in unsigned order, until the visitor returns false. */
+    void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor);
+
+    /** Atomically applies {@code mutations} in order and saves {@code appliedPosition}, which may be negative. */
+    void write(List<Mutation> mutations, long appliedPosition);
+
+    /** Deletes everything, even if the data is damaged. */
+    void wipe();
+}

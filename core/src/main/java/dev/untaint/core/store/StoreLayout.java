@@ -1,0 +1,127 @@
+package dev.untaint.core.store;
+
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Defines a store as a function of a stream. Shards and the base states of a history both use it.
+ *
+ * <pre>
+ * field entry   | 'F' | LEB128 length of the key | key | field name |
+ * other entry   | table tag | 64-bit big-endian id |
+ * </pre>
+ */
+public final class StoreLayout {
+    /** Changes whenever the layout does. */
+    public static final int FORMAT_VERSION = 1;
+
+    public static final Codec<Long> NUMBER_CODEC = Codecs.get(Long.class);
+    public static final Codec<Op.Emit> EFFECT_CODEC = Codecs.get(Op.Emit.class);
+
+    /** The last activated epoch. */
+    public static final long REPAIR_EPOCH = 0;
+    /** The last finished epoch. */
+    public static final long REPAIR_FINISHED_EPOCH = 1;
+    /** How many fields the repair of the last activated epoch has changed. */
+    public static final long REPAIR_CHANGED_FIELDS = 2;
+
+    private StoreLayout() {}
+
+    /** Passes the mutations of the record at {@code position} to {@code sink}, in order. It reads no state. */
+    public static void forEachMutation(long position, StreamRecord record, Consumer<Mutation> sink) {
+        switch (record) {
+            case StreamRecord.Step step -> addStep(position, step, sink);
+            case StreamRecord.QueryBatch _ -> {}
+            case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
+            case StreamRecord.MarkersExpired expired -> {
+                sink.accept(createNumber(Table.WATERMARK, expired.senderShardId(), expired.watermarkMillis()));
+                for (long childId : expired.childIds()) {
+                    sink.accept(createDeletion(Table.MARKER, childId));
+                }
+            }
+            case StreamRecord.EffectAttempted attempted ->
+                sink.accept(new Mutation(Table.ATTEMPT.createKey(attempted.effectId()), new byte[0]));
+            case StreamRecord.EffectExecuted executed -> removeEffect(executed.effectId(), sink);
+            case StreamRecord.EffectResolved resolved -> removeEffect(resolved.effectId(), sink);
+            case StreamRecord.Activation activation -> {
+                sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
+                sink.accept(createNumber(Table.REPAIR, REPAIR_CHANGED_FIELDS, 0));
+            }
+            case StreamRecord.Compensated compensated -> {
+                for (StreamRecord.FieldChange change : compensated.changes()) {
+                    sink.accept(createFieldWrite(compensated.key(), change.field(), position, change.after()));
+                }
+                sink.accept(createNumber(Table.REPAIR, REPAIR_CHANGED_FIELDS, compensated.changedFieldTotal()));
+            }
+            case StreamRecord.RepairFinished finished ->
+                sink.accept(createNumber(Table.REPAIR, REPAIR_FINISHED_EPOCH, finished.epoch()));
+        }
+    }
+
+    /** Returns the prefix of the entries of all fields of {@code key}. The UTF-8 field name follows it. */
+    public static byte[] createKeyPrefix(String key) {
+        return createFieldKey(key, "");
+    }
+
+    public static byte[] createFieldKey(String key, String field) {
+        byte[] name = field.getBytes(StandardCharsets.UTF_8);
+        ByteWriter writer = new ByteWriter(16 + key.length() + name.length);
+        writer.writeByte(Table.FIELD.getTag());
+        writer.writeString(key);
+        writer.writeRaw(name, 0, name.length);
+        return writer.toByteArray();
+    }
+
+    public static StoredField readField(Store store, String key, String field) {
+        byte[] value = store.get(createFieldKey(key, field));
+        return value == null ? StoredField.ABSENT : StoredField.CODEC.decode(value);
+    }
+
+    public static boolean hasPrefix(byte[] key, byte[] prefix) {
+        return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+
+    private static void addStep(long position, StreamRecord.Step step, Consumer<Mutation> sink) {
+        if (step.childDueMillis() != 0) {
+            byte[] marker = StoredMarker.CODEC.encode(new StoredMarker(step.childDueMillis(), step.outcome()));
+            sink.accept(new Mutation(Table.MARKER.createKey(step.request().id()), marker));
+        }
+        for (Op op : step.ops()) {
+            switch (op) {
+                case Op.Write write -> sink.accept(createFieldWrite(step.key(), write.field(), position, write.after()));
+                case Op.Send send -> {
+                    byte[] value = StoredSend.CODEC.encode(new StoredSend(step.request(), step.epoch(), send));
+                    sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
+                }
+                case Op.Emit emit ->
+                    sink.accept(new Mutation(Table.EFFECT.createKey(emit.effectId()), EFFECT_CODEC.encode(emit)));
+                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
+            }
+        }
+    }
+
+    private static void removeEffect(long effectId, Consumer<Mutation> sink) {
+        sink.accept(createDeletion(Table.EFFECT, effectId));
+        sink.accept(createDeletion(Table.ATTEMPT, effectId));
+    }
+
+    private static Mutation createFieldWrite(String key, String field, long position, Value value) {
+        StoredField stored = StoredField.create(position, value);
+        return new Mutation(createFieldKey(key, field), stored.isPresent() ? StoredField.CODEC.encode(stored) : null);
+    }
+
+    private static Mutation createNumber(Table table, long id, long number) {
+        return new Mutation(table.createKey(id), NUMBER_CODEC.encode(number));
+    }
+
+    private static Mutation createDeletion(Table table, long id) {
+        return new Mutation(table.createKey(id), null);
+    }
+}

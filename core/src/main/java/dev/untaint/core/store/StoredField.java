@@ -1,0 +1,19 @@
+package dev.untaint.core.store;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Value;
+
+/** A field's value, and the position of its last write or compensation. An absent field has version 0. */
+public record StoredField(long version, Value value) {
+    public static final StoredField ABSENT = new StoredField(0, Value.ABSENT);
+    public static final Codec<StoredField> CODEC = Codecs.get(StoredField.class);
+
+    public static StoredField create(long position, Value value) {
+        return value instanceof Value.Absent ? ABSENT : new StoredField(position, value);
+    }
+
+    public boolean isPresent() {
+        return version != 0;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.untaint.core.store;
+
+import java.nio.ByteBuffer;
+
+/** The kinds of entries in a store. The first byte of an entry's key names its table. */
+public enum Table {
+    /** By key and field name: a {@link StoredField}. */
+    FIELD('F'),
+    /** By child id: a {@link StoredSend}. */
+    SEND('S'),
+    /** By effect id: the emit op of an effect that is neither executed nor resolved. */
+    EFFECT('E'),
+    /** By effect id: an empty value, if the pending effect has an attempt record. */
+    ATTEMPT('A'),
+    /** By child id: a {@link StoredMarker}. */
+    MARKER('M'),
+    /** By sender shard id: the watermark, as a number. */
+    WATERMARK('W'),
+    /** By one of the {@code REPAIR_} constants of {@link StoreLayout}: a number. */
+    REPAIR('R');
+
+    private final byte tag;
+
+    Table(char tag) {
+        this.tag = (byte) tag;
+    }
+
+    public byte[] getPrefix() {
+        return new byte[] {tag};
+    }
+
+    /** Returns the key of entry {@code id}, in any table but {@link #FIELD}. */
+    public byte[] createKey(long id) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(tag).putLong(id).array();
+    }
+
+    /** The inverse of {@link #createKey}. */
+    public static long parseId(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
+    }
+
+    byte getTag() {
+        return tag;
+    }
+}
