@@ -13,5 +13,9 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

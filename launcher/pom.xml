@@ -17,5 +17,13 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-runtime</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-server</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -17,5 +17,9 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-launcher</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -39,7 +39,6 @@ public record ClusterSpec(
         logHosts = List.copyOf(logHosts);
         serviceJvmOptions = List.copyOf(serviceJvmOptions);
         logJvmOptions = List.copyOf(logJvmOptions);
-        require(!shardCounts.isEmpty(), "a cluster needs at least one service");
         shardCounts.forEach((service, count) ->
                 require(count > 0, "service %s needs at least one shard, but has %d", service, count));
         require(logGroupCount > 0, "a cluster needs at least one log group, but has %d", logGroupCount);

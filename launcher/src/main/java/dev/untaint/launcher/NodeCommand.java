@@ -1,5 +1,11 @@
 package dev.untaint.launcher;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import java.nio.file.Path;
@@ -11,13 +17,7 @@ final class NodeCommand {
     /** Set by {@code bin/untaint}: a file of JVM options that name the build's AOT cache and native libraries. */
     private static final String OPTIONS_FILE_PROPERTY = "untaint.jvmOptionsFile";
 
-    private static final List<String> COMMON_OPTIONS = List.of(
-            "--add-opens=java.base/java.lang=ALL-UNNAMED",
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:-UsePerfData");
+    private static final List<String> COMMON_OPTIONS = readCommonOptions();
 
     private NodeCommand() {}
 
@@ -34,7 +34,7 @@ final class NodeCommand {
         command.addAll(
                 node instanceof LogNodeConfig
                         ? getRoleOptions("-XX:+UseG1GC", List.of("-Xms64m", "-XX:MaxGCPauseMillis=20"), spec.logJvmOptions())
-                        : getRoleOptions("-XX:+UseSerialGC", List.of("-Xms32m"), spec.serviceJvmOptions()));
+                        : getRoleOptions("-XX:+UseSerialGC", List.of("-Xms32m", "-Djdk.virtualThreadScheduler.parallelism=2"), spec.serviceJvmOptions()));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
         command.addAll(getArguments(clusterFile, node));
         return command;
@@ -43,6 +43,14 @@ final class NodeCommand {
     /** Returns the last arguments of the node's command line, which identify its process. */
     static List<String> getArguments(Path clusterFile, NodeConfig node) {
         return List.of(clusterFile.toString(), node.name());
+    }
+
+    private static List<String> readCommonOptions() {
+        try (InputStream resource = requireNonNull(NodeCommand.class.getResourceAsStream("jvm.options"))) {
+            return new String(resource.readAllBytes(), UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static List<String> getRoleOptions(String defaultCollector, List<String> defaults, List<String> overrides) {

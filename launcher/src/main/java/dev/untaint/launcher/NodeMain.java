@@ -1,13 +1,63 @@
 package dev.untaint.launcher;
 
+import dev.untaint.api.Application;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The entry point of a node's process. */
+/** The entry point of a node's process. SIGTERM closes the node gracefully. */
 public final class NodeMain {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
     private NodeMain() {}
 
     /** Takes the path of the cluster file and the name of the node. */
     public static void main(String[] arguments) {
-        throw new UnsupportedOperationException("no node implementation for " + Path.of(arguments[0]));
+        try {
+            run(Path.of(arguments[0]), arguments[1]);
+        } catch (Throwable e) {
+            // The message comes last, because the launcher shows the end of the log.
+            LOG.error("Start-up failed", e);
+            LOG.error("Node {} cannot start: {}", arguments[1], e.toString());
+            System.exit(1);
+        }
+    }
+
+    /** Starts a node and blocks until the JVM exits. */
+    public static void run(Path clusterFile, String nodeName) throws IOException, InterruptedException {
+        ClusterFile cluster = ClusterFile.read(clusterFile);
+        NodeConfig config = cluster.getNode(nodeName);
+        AutoCloseable node = startNode(clusterFile, config, () -> Applications.load(cluster.application()));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
+        // Only now, so that a second process for a running node, which fails to bind, leaves the file alone.
+        NodeProcess.writePidFile(config, ProcessHandle.current().pid());
+        LOG.info("Node {} started", nodeName);
+        Thread.currentThread().join();
+    }
+
+    /** Starts a node in this JVM. {@code application} is called only for a service node. */
+    public static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
+        try {
+            return switch (node) {
+                case LogNodeConfig _ -> (AutoCloseable) Class.forName("dev.untaint.server.LogNode").getMethod("start", Path.class, String.class).invoke(null, clusterFile, node.name());
+                case ServiceNodeConfig _ -> (AutoCloseable) Class.forName("dev.untaint.runtime.ShardServer").getMethod("start", Path.class, String.class, Application.class).invoke(null, clusterFile, node.name(), application.get());
+            };
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e.getCause() == null ? e : e.getCause());
+        }
+    }
+
+    private static void closeNode(AutoCloseable node) {
+        try {
+            node.close();
+        } catch (Exception e) {
+            LOG.error("Shutdown failed", e);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -92,6 +93,12 @@ final class NodeProcess {
         }
     }
 
+    /** Replaces the pid file atomically, since other processes read it at any time. */
+    static void writePidFile(NodeConfig node, long pid) throws IOException {
+        Path temporary = Files.createTempFile(Files.createDirectories(node.pidFile().getParent()), node.name(), ".tmp");
+        Files.move(Files.writeString(temporary, pid + "\n"), node.pidFile(), ATOMIC_MOVE);
+    }
+
     /** Returns whether every thread has ended. {@link ProcessHandle#isAlive} alone is true for an unreaped orphan. */
     static boolean hasExited(ProcessHandle process) {
         List<String> status = readStatus(process);
@@ -117,7 +124,7 @@ final class NodeProcess {
                 .redirectErrorStream(true);
         Process process = builder.start();
         try {
-            Files.writeString(node.pidFile(), process.pid() + "\n");
+            writePidFile(node, process.pid());
         } catch (IOException e) {
             process.destroyForcibly();
             throw e;

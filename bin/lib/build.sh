@@ -1,0 +1,51 @@
+# Builds the runtime in $runtime from the checkout in $root: jars, native libraries and JVM options.
+
+# The build records where it was made, because the AOT cache is valid for one JDK and one class path.
+build_identity="$JAVA_HOME $root"
+
+is_build_current() {
+  [[ -f $runtime/stamp && $(<"$runtime/stamp") == "$build_identity" ]] &&
+    [[ -z $(find "$root"/{pom.xml,bin,*/pom.xml,*/src/main} -newer "$runtime/stamp" -print -quit) ]]
+}
+
+build_if_stale() {
+  is_build_current && return
+  mkdir -p "$runtime"
+  (
+    flock 9
+    is_build_current || build_runtime >&2
+  ) 9>"$runtime.lock"
+}
+
+build_runtime() {
+  echo "Building Untaint..."
+  # Written first and moved last: a source file that changes during the build is then newer than the stamp.
+  echo "$build_identity" >"$runtime.stamp"
+  (cd "$root" && run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package) ||
+    fail "the build failed"
+  # Running nodes keep the old files open, so they are unlinked and never overwritten.
+  rm -rf "$runtime"
+  mkdir -p "$runtime"/{lib,native}
+  { tr ':' '\n' <"$root/cli/target/runtime.classpath"; echo; } | xargs -d '\n' cp -t "$runtime/lib" "$root"/cli/target/untaint-cli-*.jar
+  extract_native_libraries
+  mv "$runtime.stamp" "$runtime/stamp"
+}
+
+# Otherwise each process unpacks its own copy into /tmp, shares no pages with the others, and leaks it when killed.
+extract_native_libraries() {
+  local pattern jar library
+  case $(uname -m) in
+    x86_64) pattern='librocksdbjni-linux64\.so|^linux/amd64/libzstd|epoll_x86_64\.so' ;;
+    aarch64) pattern='librocksdbjni-linux-aarch64\.so|^linux/aarch64/libzstd|epoll_aarch_64\.so' ;;
+    *) fail "the architecture $(uname -m) is not supported" ;;
+  esac
+  for jar in "$runtime"/lib/{rocksdbjni,zstd-jni,netty-transport-native-epoll}*.jar; do
+    for library in $([[ -f $jar ]] && "$JAVA_HOME/bin/jar" --list --file "$jar" | grep -E "$pattern"); do
+      "$JAVA_HOME/bin/jar" --extract --file "$jar" --dir "$runtime/unpacked" "$library"
+      mv "$runtime/unpacked/$library" "$runtime/native"
+    done
+  done
+  rm -rf "$runtime/unpacked"
+  printf '"%s"\n' "-Djava.library.path=$runtime/native" "-DZstdNativePath=$(echo "$runtime"/native/libzstd*)" \
+    >"$runtime/jvm.options"
+}

@@ -1,0 +1,61 @@
+package dev.untaint.cli;
+
+import dev.untaint.config.NodeConfig;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.LocalCluster;
+import java.io.PrintWriter;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code untaint cluster}. */
+@Command(name = "cluster", description = "Runs a development cluster as processes on this machine.")
+final class ClusterCommand {
+    @Spec
+    CommandSpec command;
+
+    @Command(name = "up", description = "Creates or resumes a cluster, and returns when all nodes serve.")
+    void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterOptions options) throws InterruptedException {
+        ClusterSpec existing = ClusterDirectory.exists(directory.path)
+                ? ClusterDirectory.open(directory.path).readSpec()
+                : null;
+        LocalCluster cluster = LocalCluster.create(directory.path, options.toSpec(existing));
+        cluster.up();
+        getOut().printf(
+                        "%d nodes are serving.%nCluster file: %s%nAdmin URL: %s%n",
+                        cluster.getClusterFile().nodes().size(),
+                        cluster.getDirectory().getClusterFilePath(),
+                        cluster.getClusterFile().getAdminUrls().getFirst());
+    }
+
+    @Command(name = "start-node", description = "Starts a stopped node, and returns without waiting for it to serve.")
+    void startNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name) {
+        getOut().printf("Started %s with pid %d.%n", name, directory.openCluster().startNode(name));
+    }
+
+    @Command(name = "status", description = "Lists the nodes with their pids and URLs.")
+    void printNodes(@Mixin DirectoryOption directory) {
+        LocalCluster cluster = directory.openCluster();
+        Map<String, ProcessHandle> processes = cluster.findProcesses();
+        Table table = new Table("NODE", "PID", "URL");
+        for (NodeConfig node : cluster.getClusterFile().nodes()) {
+            ProcessHandle process = processes.get(node.name());
+            table.addRow(node.name(), process == null ? "stopped" : String.valueOf(process.pid()), node.getBaseUrl());
+        }
+        table.print(getOut());
+    }
+
+    @Command(name = "down", description = "Stops the cluster. Its data stays.")
+    void stopCluster(@Mixin DirectoryOption directory) throws InterruptedException {
+        directory.openCluster().down();
+        getOut().println("The cluster is stopped.");
+    }
+
+    private PrintWriter getOut() {
+        return command.commandLine().getOut();
+    }
+}

@@ -1,0 +1,42 @@
+package dev.untaint.cli;
+
+import dev.untaint.client.ApiException;
+import dev.untaint.launcher.LaunchException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code untaint} command. Its exit status is 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+        name = "untaint",
+        description = "Undoes malicious requests, and all they contaminated, across live services.",
+        version = "untaint 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {ClusterCommand.class, RepairCommand.class, RunNodeCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        // An argument that starts with @ is a principal or a key, not a file of arguments.
+        return new CommandLine(new Main()).setExpandAtFiles(false).setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Prints one line for a failure that the user can act on. Any other is a bug, and gets its stack trace. */
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        if (failure instanceof IllegalArgumentException
+                || failure instanceof LaunchException
+                || failure instanceof ApiException
+                || failure instanceof UncheckedIOException) {
+            ("untaint: " + failure.getMessage()).lines().map(TerminalText::escape).forEach(command.getErr()::println);
+            return CommandLine.ExitCode.SOFTWARE;
+        }
+        throw failure;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.untaint.cli;
+
+import dev.untaint.client.RepairStatus;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Prints a line when a repair changes state, and at an interval while it stays in one. */
+final class ProgressPrinter {
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+    private final PrintWriter out;
+    private String lastState = "";
+    private Instant nextTime = Instant.MIN;
+
+    ProgressPrinter(PrintWriter out) {
+        this.out = out;
+    }
+
+    void update(RepairStatus status) {
+        if (status.getState().equals(lastState) && Instant.now().isBefore(nextTime)) {
+            return;
+        }
+        lastState = status.getState();
+        nextTime = Instant.now().plus(INTERVAL);
+        String blockers = status.getBlockedOn().isEmpty() ? "" : " on " + String.join(", ", status.getBlockedOn());
+        out.println(TerminalText.escape("Repair %s: %s%s, %,d tainted requests"
+                .formatted(status.getId(), lastState, blockers, status.getTaintedRequests())));
+    }
+}

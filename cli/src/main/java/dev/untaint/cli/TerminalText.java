@@ -1,0 +1,22 @@
+package dev.untaint.cli;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Makes attacker-controlled text, such as keys, values and principals, safe to print. */
+final class TerminalText {
+    /** Control characters except tab, format characters such as bidirectional overrides, and line separators. */
+    private static final Pattern UNSAFE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\t]]");
+
+    private TerminalText() {}
+
+    /** Replaces each unsafe character with its JSON escape sequence, so one line of JSON stays valid. */
+    static String escape(String text) {
+        return UNSAFE.matcher(text)
+                .replaceAll(match -> Matcher.quoteReplacement(match.group()
+                        .chars()
+                        .mapToObj("\\u%04x"::formatted)
+                        .collect(Collectors.joining())));
+    }
+}

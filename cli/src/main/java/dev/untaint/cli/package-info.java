@@ -1,0 +1,5 @@
+/** The untaint command. */
+@NullMarked
+package dev.untaint.cli;
+
+import org.jspecify.annotations.NullMarked;

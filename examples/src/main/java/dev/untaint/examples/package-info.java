@@ -1,0 +1,5 @@
+/** What the example applications share. */
+@NullMarked
+package dev.untaint.examples;
+
+import org.jspecify.annotations.NullMarked;
