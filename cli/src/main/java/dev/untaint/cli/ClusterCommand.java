@@ -34,7 +34,9 @@ final class ClusterCommand {
 
     @Command(name = "start-node", description = "Starts a stopped node, and returns without waiting for it to serve.")
     void startNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name) {
-        getOut().printf("Started %s with pid %d.%n", name, directory.openCluster().startNode(name));
+        getOut().printf(
+                        "Started %s with pid %d.%n",
+                        name, directory.openCluster().startNode(name));
     }
 
     @Command(name = "status", description = "Lists the nodes with their pids and URLs.")

@@ -34,7 +34,10 @@ public final class Main {
                 || failure instanceof LaunchException
                 || failure instanceof ApiException
                 || failure instanceof UncheckedIOException) {
-            ("untaint: " + failure.getMessage()).lines().map(TerminalText::escape).forEach(command.getErr()::println);
+            ("untaint: " + failure.getMessage())
+                    .lines()
+                    .map(TerminalText::escape)
+                    .forEach(command.getErr()::println);
             return CommandLine.ExitCode.SOFTWARE;
         }
         throw failure;

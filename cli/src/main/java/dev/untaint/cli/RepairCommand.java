@@ -43,7 +43,9 @@ final class RepairCommand {
             if (status.isCancelled()) {
                 return failCancelled(status);
             }
-            getErr().printf("Nothing has changed. To undo: untaint repair apply --dir %s %s%n", options.directory.path, id);
+            getErr().printf(
+                            "Nothing has changed. To undo: untaint repair apply --dir %s %s%n",
+                            options.directory.path, id);
             return ExitCode.OK;
         }
     }

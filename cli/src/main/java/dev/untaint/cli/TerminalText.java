@@ -14,9 +14,7 @@ final class TerminalText {
     /** Replaces each unsafe character with its JSON escape sequence, so one line of JSON stays valid. */
     static String escape(String text) {
         return UNSAFE.matcher(text)
-                .replaceAll(match -> Matcher.quoteReplacement(match.group()
-                        .chars()
-                        .mapToObj("\\u%04x"::formatted)
-                        .collect(Collectors.joining())));
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        match.group().chars().mapToObj("\\u%04x"::formatted).collect(Collectors.joining())));
     }
 }

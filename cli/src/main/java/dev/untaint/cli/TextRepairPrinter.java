@@ -51,7 +51,8 @@ record TextRepairPrinter(PrintWriter out) implements RepairPrinter {
         printStatus(status);
         String path = AdminClient.getRepairPath(status.getId());
 
-        Section changes = new Section(List.of("service"), List.of("service", "key", "field", "before", "after"), _ -> true);
+        Section changes =
+                new Section(List.of("service"), List.of("service", "key", "field", "before", "after"), _ -> true);
         admin.forEachLine(path + "/changes", changes::add);
         changes.print(out, "Changed fields", "Changes");
 

@@ -158,8 +158,8 @@ public final class AdminClient implements AutoCloseable {
             try {
                 return sendOnce(urls.get(index).resolve(path), body, timeout);
             } catch (ApiException e) {
-                boolean retriable =
-                        e.getStatus() == ApiException.NO_RESPONSE || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
+                boolean retriable = e.getStatus() == ApiException.NO_RESPONSE
+                        || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
                 if (!retriable || Instant.now().isAfter(deadline)) {
                     throw e;
                 }

@@ -33,7 +33,8 @@ public final class ServiceClient implements AutoCloseable {
     /** Calls a handler with {@code input} serialized as JSON. */
     public CallResponse call(String principal, String service, String key, String handler, Object input)
             throws InterruptedException {
-        return callWithJson(principal, service, key, handler, JsonMapper.shared().writeValueAsString(input));
+        return callWithJson(
+                principal, service, key, handler, JsonMapper.shared().writeValueAsString(input));
     }
 
     /** Calls a handler with {@code body} as it is. The first shard answers for a service that does not exist. */

@@ -42,7 +42,8 @@ public final class ConfigJson {
             }
             throw new InvalidConfigException(file + " does not hold a JSON object");
         } catch (IOException e) {
-            throw new InvalidConfigException("cannot read " + file + ": " + e.getClass().getSimpleName(), e);
+            throw new InvalidConfigException(
+                    "cannot read " + file + ": " + e.getClass().getSimpleName(), e);
         } catch (JacksonException e) {
             throw new InvalidConfigException(file + " is not valid JSON: " + e.getOriginalMessage(), e);
         }

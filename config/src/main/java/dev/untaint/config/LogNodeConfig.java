@@ -40,7 +40,8 @@ public record LogNodeConfig(
     @Override
     public List<Integer> getPorts() {
         return runsMetadataGroup()
-                ? List.of(port, adminUrl.getPort(), replicationPort, replicationPort + 1, metadataPort, metadataPort + 1)
+                ? List.of(
+                        port, adminUrl.getPort(), replicationPort, replicationPort + 1, metadataPort, metadataPort + 1)
                 : List.of(port, adminUrl.getPort(), replicationPort, replicationPort + 1);
     }
 }

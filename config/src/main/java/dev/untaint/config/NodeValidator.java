@@ -21,7 +21,8 @@ final class NodeValidator {
     private final int groupCount;
 
     private NodeValidator(List<NodeConfig> nodes) {
-        long logNodeCount = nodes.stream().filter(LogNodeConfig.class::isInstance).count();
+        long logNodeCount =
+                nodes.stream().filter(LogNodeConfig.class::isInstance).count();
         require(
                 logNodeCount > 0 && logNodeCount % NodeIds.REPLICA_COUNT == 0,
                 "a cluster needs one or more log groups of %d nodes, but has %d log nodes",
@@ -39,7 +40,8 @@ final class NodeValidator {
         for (NodeConfig node : nodes) {
             validator.validateResources(node);
             require(
-                    settings.allowInsecureNetwork() || LOOPBACK.matcher(node.host()).matches(),
+                    settings.allowInsecureNetwork()
+                            || LOOPBACK.matcher(node.host()).matches(),
                     "node %s: host %s is not loopback, which requires the setting allow_insecure_network",
                     node.name(),
                     node.host());

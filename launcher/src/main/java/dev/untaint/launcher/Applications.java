@@ -17,6 +17,11 @@ public final class Applications {
                 .filter(application -> application.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new InvalidConfigException("unknown application '%s'; the class path has %s"
-                        .formatted(name, applications.stream().map(Application::name).sorted().toList())));
+                        .formatted(
+                                name,
+                                applications.stream()
+                                        .map(Application::name)
+                                        .sorted()
+                                        .toList())));
     }
 }

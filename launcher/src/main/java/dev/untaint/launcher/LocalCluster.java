@@ -27,7 +27,8 @@ public final class LocalCluster {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     /** Bounds the shards that start at once, so that each of a thousand JVMs still starts in seconds. */
-    private static final int MAX_STARTING_SHARDS = Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
+    private static final int MAX_STARTING_SHARDS =
+            Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
 
     private final ClusterDirectory directory;
     private final ClusterFile clusterFile;
@@ -134,7 +135,8 @@ public final class LocalCluster {
         Map<NodeProcess, ProcessHandle> starting = new LinkedHashMap<>();
         Instant deadline = Instant.now().plus(START_PROGRESS_TIMEOUT);
         while (!queued.isEmpty() || !starting.isEmpty()) {
-            while (queued.peek() instanceof LogNodeConfig || (!queued.isEmpty() && starting.size() < MAX_STARTING_SHARDS)) {
+            while (queued.peek() instanceof LogNodeConfig
+                    || (!queued.isEmpty() && starting.size() < MAX_STARTING_SHARDS)) {
                 NodeProcess node = new NodeProcess(directory, queued.remove());
                 starting.put(node, node.find().orElseGet(() -> {
                     started.add(node.start(spec));
@@ -155,7 +157,8 @@ public final class LocalCluster {
 
     private static void requireAlive(NodeProcess node, ProcessHandle process) {
         if (NodeProcess.hasExited(process)) {
-            throw new LaunchException("node " + node.getNode().name() + " exited at start-up; " + node.describeLogTail());
+            throw new LaunchException(
+                    "node " + node.getNode().name() + " exited at start-up; " + node.describeLogTail());
         }
     }
 

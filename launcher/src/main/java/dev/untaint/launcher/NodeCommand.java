@@ -3,11 +3,11 @@ package dev.untaint.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import dev.untaint.config.LogNodeConfig;
-import dev.untaint.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +33,12 @@ final class NodeCommand {
         }
         command.addAll(
                 node instanceof LogNodeConfig
-                        ? getRoleOptions("-XX:+UseG1GC", List.of("-Xms64m", "-XX:MaxGCPauseMillis=20"), spec.logJvmOptions())
-                        : getRoleOptions("-XX:+UseSerialGC", List.of("-Xms32m", "-Djdk.virtualThreadScheduler.parallelism=2"), spec.serviceJvmOptions()));
+                        ? getRoleOptions(
+                                "-XX:+UseG1GC", List.of("-Xms64m", "-XX:MaxGCPauseMillis=20"), spec.logJvmOptions())
+                        : getRoleOptions(
+                                "-XX:+UseSerialGC",
+                                List.of("-Xms32m", "-Djdk.virtualThreadScheduler.parallelism=2"),
+                                spec.serviceJvmOptions()));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
         command.addAll(getArguments(clusterFile, node));
         return command;
@@ -47,7 +51,10 @@ final class NodeCommand {
 
     private static List<String> readCommonOptions() {
         try (InputStream resource = requireNonNull(NodeCommand.class.getResourceAsStream("jvm.options"))) {
-            return new String(resource.readAllBytes(), UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+            return new String(resource.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

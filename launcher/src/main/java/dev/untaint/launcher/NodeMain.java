@@ -45,8 +45,14 @@ public final class NodeMain {
     public static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
         try {
             return switch (node) {
-                case LogNodeConfig _ -> (AutoCloseable) Class.forName("dev.untaint.server.LogNode").getMethod("start", Path.class, String.class).invoke(null, clusterFile, node.name());
-                case ServiceNodeConfig _ -> (AutoCloseable) Class.forName("dev.untaint.runtime.ShardServer").getMethod("start", Path.class, String.class, Application.class).invoke(null, clusterFile, node.name(), application.get());
+                case LogNodeConfig _ ->
+                    (AutoCloseable) Class.forName("dev.untaint.server.LogNode")
+                            .getMethod("start", Path.class, String.class)
+                            .invoke(null, clusterFile, node.name());
+                case ServiceNodeConfig _ ->
+                    (AutoCloseable) Class.forName("dev.untaint.runtime.ShardServer")
+                            .getMethod("start", Path.class, String.class, Application.class)
+                            .invoke(null, clusterFile, node.name(), application.get());
             };
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e.getCause() == null ? e : e.getCause());

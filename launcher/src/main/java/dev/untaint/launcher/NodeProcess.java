@@ -95,7 +95,8 @@ final class NodeProcess {
 
     /** Replaces the pid file atomically, since other processes read it at any time. */
     static void writePidFile(NodeConfig node, long pid) throws IOException {
-        Path temporary = Files.createTempFile(Files.createDirectories(node.pidFile().getParent()), node.name(), ".tmp");
+        Path temporary =
+                Files.createTempFile(Files.createDirectories(node.pidFile().getParent()), node.name(), ".tmp");
         Files.move(Files.writeString(temporary, pid + "\n"), node.pidFile(), ATOMIC_MOVE);
     }
 

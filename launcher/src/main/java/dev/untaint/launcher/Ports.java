@@ -33,8 +33,8 @@ public final class Ports {
             try {
                 bind(node.host(), port);
             } catch (IOException e) {
-                throw new LaunchException(
-                        "node %s cannot listen on %s port %d: %s".formatted(node.name(), node.host(), port, e.getMessage()));
+                throw new LaunchException("node %s cannot listen on %s port %d: %s"
+                        .formatted(node.name(), node.host(), port, e.getMessage()));
             }
         }
     }

@@ -100,7 +100,8 @@ final class ScriptParser {
 
     private static boolean getStopIfFalse(JsonNode op) {
         return op.hasNonNull("stop_if_false")
-                && getMember(op, "stop_if_false", JsonNode::isBoolean, "a boolean").booleanValue();
+                && getMember(op, "stop_if_false", JsonNode::isBoolean, "a boolean")
+                        .booleanValue();
     }
 
     private static Duration getDelay(JsonNode op) {
