@@ -12,14 +12,15 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
     int MAX_COMMAND_BYTES = 40 << 20;
 
     /**
-     * Binds the replica's ports and returns. The replica joins its group and calls {@code factory} in the background.
+     * Binds the replica's port and returns. The replica joins its group and calls {@code factory} in the background.
      *
      * @param ownerExecutor the single thread that runs all calls of the state machine
-     * @throws IOException if a port or the directory is in use, or if the directory belongs to another group
+     * @throws IOException if the port or the directory is in use, or if the directory belongs to another group
      */
     static RaftReplica start(ReplicaOptions options, Executor ownerExecutor, StateMachineFactory factory)
             throws IOException {
-        throw new UnsupportedOperationException("RaftReplica.start is not implemented yet");
+        return ReplicaSupervisor.start(
+                options, ownerExecutor, factory, options.directory().toFile()::getUsableSpace);
     }
 
     /** Replaces the addresses of the other two replicas. */

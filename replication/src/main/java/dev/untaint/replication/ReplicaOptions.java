@@ -1,8 +1,10 @@
 package dev.untaint.replication;
 
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The settings of one {@link RaftReplica}.
@@ -11,7 +13,7 @@ import java.util.List;
  * @param clusterId with {@code groupName}, identifies the group; peers and files of any other group are refused
  * @param groupName the group's name within the cluster, also used in thread names and log lines
  * @param replica this replica's index in {@code peers}
- * @param peers the Raft addresses of the three replicas; each control channel listens on the next port
+ * @param peers the addresses of the three replicas; this replica binds its own and no other
  * @param preferredLeader the replica that starts an election first when the whole group starts
  * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written
  */
@@ -34,6 +36,14 @@ public record ReplicaOptions(
             throw new IllegalArgumentException(
                     "checkpointThresholdBytes must be positive, got " + checkpointThresholdBytes);
         }
+    }
+
+    UUID getGroupUuid() {
+        return UUID.nameUUIDFromBytes((clusterId + '\n' + groupName).getBytes(StandardCharsets.UTF_8));
+    }
+
+    Thread.Builder newThreadBuilder(String purpose) {
+        return Thread.ofPlatform().daemon().name("raft-" + groupName + "-" + replica + "-" + purpose);
     }
 
     static List<InetSocketAddress> validatePeers(List<InetSocketAddress> peers) {

@@ -1,0 +1,178 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoints on disk: {@code checkpoints/INDEX/manifest}, with the state machine's files in {@code state} beside
+ * it. Thread-safe, with one writer at a time.
+ *
+ * <p>A checkpoint is staged, fsynced and renamed, so a crash leaves either the old or the new one. Older checkpoints
+ * are deleted at the next publication, unless a transfer still reads them.
+ */
+final class CheckpointStore {
+    private static final String MANIFEST_NAME = "manifest";
+    private static final String STATE_NAME = "state";
+
+    private final Path directory;
+    private final Path stagingDirectory;
+    private final List<Path> leasedDirectories = new ArrayList<>();
+    private volatile CheckpointManifest newest = CheckpointManifest.EMPTY;
+
+    /** Keeps a checkpoint from being deleted. */
+    final class Lease implements AutoCloseable {
+        private final CheckpointManifest manifest;
+
+        private Lease(CheckpointManifest manifest) {
+            this.manifest = manifest;
+        }
+
+        CheckpointManifest getManifest() {
+            return manifest;
+        }
+
+        Path getPath(CheckpointManifest.StateFile file) {
+            return getStateDirectory(getDirectory(manifest)).resolve(file.name());
+        }
+
+        @Override
+        public void close() {
+            synchronized (leasedDirectories) {
+                leasedDirectories.remove(getDirectory(manifest));
+            }
+        }
+    }
+
+    CheckpointStore(Path replicaDirectory) {
+        directory = replicaDirectory.resolve("checkpoints");
+        stagingDirectory = replicaDirectory.resolve("staging");
+    }
+
+    static Path getStateDirectory(Path checkpointDirectory) {
+        return checkpointDirectory.resolve(STATE_NAME);
+    }
+
+    /** Returns the last entry of the newest checkpoint, with index -1 if there is none. */
+    TermIndex getLastEntry() {
+        return newest.lastEntry();
+    }
+
+    @Nullable Path getNewestStateDirectory() {
+        CheckpointManifest manifest = newest;
+        return manifest.lastEntry().getIndex() < 0 ? null : getStateDirectory(getDirectory(manifest));
+    }
+
+    Lease leaseNewest() {
+        synchronized (leasedDirectories) {
+            leasedDirectories.add(getDirectory(newest));
+            return new Lease(newest);
+        }
+    }
+
+    /** Reads the newest manifest, and checks the sizes of its files. The state machine checks their content. */
+    void loadNewest() throws IOException {
+        newest = CheckpointManifest.EMPTY;
+        Optional<Path> found = DurableFiles.listChildren(directory).stream().max(Comparator.naturalOrder());
+        if (found.isEmpty()) {
+            return;
+        }
+        try {
+            CheckpointManifest manifest =
+                    CheckpointManifest.decode(Files.readAllBytes(found.get().resolve(MANIFEST_NAME)));
+            for (CheckpointManifest.StateFile file : manifest.files()) {
+                long sizeBytes = Files.size(getStateDirectory(found.get()).resolve(file.name()));
+                if (sizeBytes != file.sizeBytes()) {
+                    throw new IOException(file.name() + " has " + sizeBytes + " bytes, expected " + file.sizeBytes());
+                }
+            }
+            Files.createDirectories(getStateDirectory(found.get()));
+            newest = manifest;
+        } catch (IOException e) {
+            throw new CorruptStateException("cannot load " + found.get(), e);
+        }
+    }
+
+    void writeCheckpoint(Checkpoint checkpoint, TermIndex lastEntry) throws IOException {
+        Path stateDirectory = Files.createDirectory(getStateDirectory(DurableFiles.recreateDirectory(stagingDirectory)));
+        try {
+            checkpoint.writeTo(stateDirectory);
+            publishCheckpoint(stagingDirectory, new CheckpointManifest(lastEntry, syncAndDigestFiles(stateDirectory)));
+        } finally {
+            FileUtils.deleteFully(stagingDirectory);
+        }
+    }
+
+    /** Makes {@code staged}, whose regular files are fsynced, the newest checkpoint. */
+    void publishCheckpoint(Path staged, CheckpointManifest manifest) throws IOException {
+        DurableFiles.syncPath(Files.write(staged.resolve(MANIFEST_NAME), manifest.encode()));
+        for (Path subdirectory : findPaths(getStateDirectory(staged), Files::isDirectory)) {
+            DurableFiles.syncPath(subdirectory);
+        }
+        DurableFiles.createDirectories(directory);
+        DurableFiles.publishPath(staged, getDirectory(manifest));
+        List<Path> obsolete = new ArrayList<>(DurableFiles.listChildren(directory));
+        obsolete.remove(getDirectory(manifest));
+        synchronized (leasedDirectories) {
+            newest = manifest;
+            obsolete.removeAll(leasedDirectories);
+        }
+        for (Path path : obsolete) {
+            FileUtils.deleteFully(path);
+        }
+    }
+
+    void deleteAll() throws IOException {
+        newest = CheckpointManifest.EMPTY;
+        DurableFiles.recreateDirectory(directory);
+    }
+
+    /** The padding makes the names sort by index. */
+    private Path getDirectory(CheckpointManifest manifest) {
+        return directory.resolve(
+                String.format(Locale.ROOT, "%019d", manifest.lastEntry().getIndex()));
+    }
+
+    /** Skips the hard links to files of the previous checkpoint, which are already fsynced and hashed. */
+    private List<CheckpointManifest.StateFile> syncAndDigestFiles(Path stateDirectory) throws IOException {
+        Path previousDirectory = getStateDirectory(getDirectory(newest));
+        Map<String, CheckpointManifest.StateFile> previousFiles = new HashMap<>();
+        newest.files().forEach(file -> previousFiles.put(file.name(), file));
+        List<CheckpointManifest.StateFile> files = new ArrayList<>();
+        for (Path path : findPaths(stateDirectory, Files::isRegularFile)) {
+            String name = stateDirectory.relativize(path).toString();
+            Path previousPath = previousDirectory.resolve(name);
+            CheckpointManifest.StateFile file = previousFiles.get(name);
+            if (file == null || !Files.exists(previousPath) || !Files.isSameFile(path, previousPath)) {
+                DurableFiles.syncPath(path);
+                long sizeBytes = Files.size(path);
+                try (InputStream input = Files.newInputStream(path)) {
+                    String digest = CheckpointManifest.copyAndDigest(input, OutputStream.nullOutputStream(), sizeBytes);
+                    file = new CheckpointManifest.StateFile(name, sizeBytes, digest);
+                }
+            }
+            files.add(file);
+        }
+        return files;
+    }
+
+    private static List<Path> findPaths(Path root, Predicate<Path> filter) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.filter(filter).sorted().toList();
+        }
+    }
+}

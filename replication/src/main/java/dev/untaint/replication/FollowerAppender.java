@@ -1,0 +1,202 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends a leader's entries and heartbeats to one follower, on a thread that Ratis starts for the term.
+ *
+ * <p>Unlike the appenders of Ratis, it lowers the match index of a follower that lost entries, and it counts a follower
+ * that waits for a slow fsync as alive. It retries until the term ends, because Ratis does not count the follower of a
+ * restarted appender towards commits.
+ */
+final class FollowerAppender extends LogAppenderBase {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 75;
+    private static final long RETRY_DELAY_MILLIS = 50;
+    private static final int MAX_REQUEST_BYTES = 2 << 20;
+
+    private final PeerNetwork network;
+    private final Consumer<Throwable> failureListener;
+    private final Semaphore newEntrySignal = new Semaphore(0);
+    private volatile @Nullable PeerConnection connection;
+
+    FollowerAppender(
+            RaftServer.Division division,
+            LeaderState state,
+            FollowerInfo follower,
+            PeerNetwork network,
+            Consumer<Throwable> failureListener) {
+        super(division, state, follower);
+        this.network = network;
+        this.failureListener = failureListener;
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        while (isRunning()) {
+            try (PeerConnection opened = network.connect(RatisTransport.toReplica(getFollowerId()))) {
+                connection = opened;
+                replicateLog(opened);
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("{}: replication failed", this, e);
+                Thread.sleep(RETRY_DELAY_MILLIS);
+            } catch (Error e) {
+                failureListener.accept(e);
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void notifyLogAppender() {
+        newEntrySignal.release();
+    }
+
+    /** Also closes the connection: Ratis waits for this thread, and an interrupt does not end a socket read. */
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+        PeerConnection current = connection;
+        if (current != null) {
+            current.close();
+        }
+        return stopped;
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+
+    private void replicateLog(PeerConnection peer) throws IOException, InterruptedException {
+        // Entries are read only after the follower has confirmed its position, so an absent one costs no disk reads.
+        boolean isPositionConfirmed = false;
+        while (isRunning()) {
+            long nextIndex = getFollower().getNextIndex();
+            TermIndex previous = getPrevious(nextIndex);
+            if (nextIndex < getRaftLog().getStartIndex() || (previous == null && nextIndex > 0)) {
+                offerCheckpoint(peer);
+                isPositionConfirmed = false;
+                continue;
+            }
+            // Without a previous entry, Ratis would let a heartbeat commit the follower's entry 0 unchecked.
+            List<LogEntryProto> entries = isPositionConfirmed || previous == null ? readEntries(nextIndex) : List.of();
+            isPositionConfirmed = handleReply(sendEntries(peer, previous, entries), nextIndex + entries.size());
+            if (isPositionConfirmed) {
+                awaitEntryOrHeartbeat();
+            }
+        }
+    }
+
+    private List<LogEntryProto> readEntries(long firstIndex) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long endIndex = getRaftLog().getNextIndex();
+        int totalBytes = 0;
+        for (long index = firstIndex; index < endIndex && totalBytes < MAX_REQUEST_BYTES; index++) {
+            LogEntryProto entry = readEntry(index);
+            entries.add(entry);
+            totalBytes += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    private LogEntryProto readEntry(long index) throws IOException {
+        try {
+            return Objects.requireNonNull(getRaftLog().get(index), "entry was purged");
+        } catch (RaftLogIOException e) {
+            if (isRunning() && index >= getRaftLog().getStartIndex()) {
+                failureListener.accept(e);
+            }
+            throw e;
+        }
+    }
+
+    private AppendEntriesReplyProto sendEntries(
+            PeerConnection peer, @Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
+        FollowerInfo follower = getFollower();
+        AppendEntriesRequestProto request =
+                getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
+        follower.updateLastRpcSendTime(entries.isEmpty());
+        peer.beginRequest(PeerConnection.RequestType.APPEND_ENTRIES);
+        peer.writeMessage(request);
+        peer.awaitReply(follower::updateLastRpcResponseTime);
+        follower.updateLastRpcResponseTime();
+        return peer.readMessage(AppendEntriesReplyProto.parser());
+    }
+
+    /** Returns whether the follower has fsynced this leader's entries before {@code endIndex}. */
+    private boolean handleReply(AppendEntriesReplyProto reply, long endIndex) throws IOException {
+        FollowerInfo follower = getFollower();
+        switch (reply.getResult()) {
+            case SUCCESS -> {
+                follower.updateNextIndex(endIndex);
+                if (follower.updateMatchIndex(endIndex - 1)) {
+                    getLeaderState().onFollowerSuccessAppendEntries(follower);
+                }
+                follower.updateCommitIndex(reply.getFollowerCommit());
+                return true;
+            }
+            case INCONSISTENCY -> {
+                if (reply.getNextIndex() <= follower.getMatchIndex()) {
+                    // This is the only call of FollowerInfo that lowers the match index.
+                    follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+                }
+                follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+                return false;
+            }
+            default -> {
+                onFollowerTerm(reply.getTerm());
+                throw new IOException("follower in term " + reply.getTerm() + " replied " + reply.getResult());
+            }
+        }
+    }
+
+    private void awaitEntryOrHeartbeat() throws InterruptedException {
+        while (!hasAppendEntries()) {
+            long remainingMillis = HEARTBEAT_INTERVAL_MILLIS
+                    - getFollower().getLastRpcSendTime().elapsedTimeMs();
+            if (remainingMillis <= 0 || !newEntrySignal.tryAcquire(remainingMillis, TimeUnit.MILLISECONDS)) {
+                return;
+            }
+        }
+        newEntrySignal.drainPermits();
+    }
+
+    /** Asks the follower to fetch the checkpoint. The next request is a heartbeat that tests whether it has. */
+    private void offerCheckpoint(PeerConnection peer) throws IOException, InterruptedException {
+        peer.beginRequest(PeerConnection.RequestType.OFFER_CHECKPOINT);
+        peer.getOutput().writeByte(RatisTransport.toReplica(getServer().getId()));
+        peer.getOutput().writeLong(getRaftLog().getStartIndex());
+        peer.awaitReply();
+        Thread.sleep(RETRY_DELAY_MILLIS);
+        getFollower().setNextIndex(getServer().getStateMachine().getLatestSnapshot().getIndex() + 1);
+    }
+}

@@ -1,0 +1,175 @@
+package dev.untaint.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's listening socket and its connections to the other two. Thread-safe.
+ *
+ * <p>Raft messages, status queries and checkpoint transfers all use it, and it creates every socket, so TLS belongs in
+ * {@link #bindSocket} and {@link #connect}. Each inbound connection has a thread; past {@link #MAX_INBOUND_CONNECTIONS}
+ * new ones are closed.
+ */
+final class PeerNetwork implements Closeable {
+    /** Reads the body of one request and writes the reply. An exception is sent as a refusal. */
+    interface RequestHandler {
+        void handleRequest(PeerConnection.RequestType type, PeerConnection connection) throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final int PROTOCOL_VERSION = 1;
+    private static final int MAX_INBOUND_CONNECTIONS = 32;
+    private static final int CONNECT_TIMEOUT_MILLIS = 500;
+    private static final int REPLY_TIMEOUT_MILLIS = 2_000;
+    private static final int IDLE_TIMEOUT_MILLIS = 30_000;
+    private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long ACCEPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ReplicaOptions options;
+    private final ServerSocket serverSocket;
+    private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Semaphore inboundPermits = new Semaphore(MAX_INBOUND_CONNECTIONS);
+    private volatile List<InetSocketAddress> peers;
+    private volatile @Nullable Thread acceptThread;
+
+    PeerNetwork(ReplicaOptions options) throws IOException {
+        this.options = options;
+        peers = options.peers();
+        serverSocket = bindSocket(resolveAddress(options.replica()));
+    }
+
+    private static ServerSocket bindSocket(InetSocketAddress address) throws IOException {
+        ServerSocket socket = new ServerSocket();
+        try {
+            socket.setReuseAddress(true);
+            socket.bind(address);
+            return socket;
+        } catch (IOException e) {
+            socket.close();
+            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+    }
+
+    void startAccepting(RequestHandler handler) {
+        acceptThread = options.newThreadBuilder("accept").start(() -> acceptConnections(handler));
+    }
+
+    PeerConnection connect(int replica) throws IOException {
+        Socket socket = new Socket();
+        try {
+            socket.connect(resolveAddress(replica), CONNECT_TIMEOUT_MILLIS);
+            PeerConnection connection = registerConnection(socket, REPLY_TIMEOUT_MILLIS);
+            connection.getOutput().writeUTF(formatHandshake(replica));
+            return connection;
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    void updatePeers(List<InetSocketAddress> newPeers) {
+        if (!peers.equals(newPeers)) {
+            peers = ReplicaOptions.validatePeers(newPeers);
+            connections.forEach(PeerConnection::close);
+        }
+    }
+
+    /** Enforces the write timeout. Must be called periodically. */
+    void closeBlockedConnections() {
+        for (PeerConnection connection : connections) {
+            if (connection.isWriteBlockedLongerThan(WRITE_TIMEOUT_NANOS)) {
+                connection.close();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        IOUtils.cleanup(LOG, serverSocket);
+        connections.forEach(PeerConnection::close);
+        Thread thread = acceptThread;
+        if (thread != null) {
+            // The port is released only when the pending accept call has returned.
+            Threads.joinThread(thread);
+        }
+    }
+
+    /** Resolves the host name on each call, since a replaced machine may keep its name. */
+    private InetSocketAddress resolveAddress(int replica) {
+        InetSocketAddress address = peers.get(replica);
+        return new InetSocketAddress(address.getHostString(), address.getPort());
+    }
+
+    private String formatHandshake(int replica) {
+        return "protocol " + PROTOCOL_VERSION + ", group " + options.getGroupUuid() + ", replica " + replica;
+    }
+
+    private PeerConnection registerConnection(Socket socket, int readTimeoutMillis) throws IOException {
+        connections.removeIf(PeerConnection::isClosed);
+        PeerConnection connection = new PeerConnection(socket, readTimeoutMillis);
+        connections.add(connection);
+        if (serverSocket.isClosed()) {
+            connection.close();
+        }
+        return connection;
+    }
+
+    private void acceptConnections(RequestHandler handler) {
+        while (!serverSocket.isClosed()) {
+            try {
+                Socket socket = serverSocket.accept();
+                if (inboundPermits.tryAcquire()) {
+                    options.newThreadBuilder("inbound").start(() -> serveSocket(socket, handler));
+                } else {
+                    socket.close();
+                }
+            } catch (IOException e) {
+                if (!serverSocket.isClosed()) {
+                    LOG.warn("{}: accept failed: {}", options.groupName(), e.toString());
+                    LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+                }
+            }
+        }
+    }
+
+    private void serveSocket(Socket socket, RequestHandler handler) {
+        try (socket) {
+            PeerConnection connection = registerConnection(socket, IDLE_TIMEOUT_MILLIS);
+            try {
+                serveRequests(connection, handler);
+            } catch (IOException | RuntimeException e) {
+                connection.sendRefusal(Objects.toString(e.getMessage(), e.toString()));
+            }
+        } catch (IOException e) {
+            LOG.debug("{}: inbound connection closed", options.groupName(), e);
+        } finally {
+            inboundPermits.release();
+        }
+    }
+
+    private void serveRequests(PeerConnection connection, RequestHandler handler) throws IOException {
+        String expected = formatHandshake(options.replica());
+        String actual = connection.getInput().readUTF();
+        if (!expected.equals(actual)) {
+            throw new IOException("this address serves " + expected + ", not " + actual);
+        }
+        while (!connection.isClosed()) {
+            handler.handleRequest(connection.readRequestType(), connection);
+            connection.getOutput().flush();
+        }
+    }
+}

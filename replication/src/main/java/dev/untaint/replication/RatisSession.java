@@ -1,0 +1,215 @@
+package dev.untaint.replication;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Ratis server with one state machine. The supervisor thread starts and closes it; any thread may use it between.
+ *
+ * <p>A session never recovers. It records its first failure, and the supervisor replaces it.
+ */
+final class RatisSession implements Closeable {
+    private static final long PROGRESS_INTERVAL_MILLIS = 100;
+
+    private final ReplicaContext context;
+    private final StateMachineDriver driver;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    /** Held from the arrival of an append request until its entries are fsynced, even if its connection is gone. */
+    private final Semaphore appendPermit = new Semaphore(1);
+
+    /** Takes ownership of {@code machine}. Touches no file before {@link #start}. */
+    RatisSession(ReplicaContext context, CheckpointedStateMachine machine) throws IOException {
+        this.context = context;
+        ReplicaOptions options = context.options();
+        driver = new StateMachineDriver(context, machine, this::recordFailure);
+        RaftGroup group = RaftGroup.valueOf(
+                RaftGroupId.valueOf(options.getGroupUuid()),
+                IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
+                        .mapToObj(replica -> RaftPeer.newBuilder()
+                                .setId(RatisTransport.toPeerId(replica))
+                                .build())
+                        .toList());
+        try {
+            server = RaftServer.newBuilder()
+                    .setServerId(RatisTransport.toPeerId(options.replica()))
+                    .setGroup(group)
+                    .setOption(RaftStorage.StartupOption.RECOVER)
+                    .setStateMachine(driver)
+                    .setProperties(RatisSettings.createProperties(
+                            options, context.logFiles().getStorageDirectory()))
+                    .setParameters(new RatisTransport(options, context.network(), context.guard(), this::recordFailure)
+                            .toParameters())
+                    .build();
+            division = server.getDivision(group.getGroupId());
+        } catch (IOException | RuntimeException e) {
+            driver.closeMachine();
+            throw e;
+        }
+    }
+
+    void start(long term) throws IOException {
+        context.logFiles().writeTermWithSpentVote(term);
+        server.start();
+    }
+
+    StateMachineDriver getDriver() {
+        return driver;
+    }
+
+    DivisionInfo getInfo() {
+        return division.getInfo();
+    }
+
+    /** Returns the last entry, fsynced or not, or null if the log has been closed. */
+    @Nullable TermIndex findLastEntry() {
+        try {
+            TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+            return lastEntry != null ? lastEntry : context.checkpoints().getLastEntry();
+        } catch (IllegalStateException | IllegalArgumentException closed) {
+            return null;
+        }
+    }
+
+    boolean isCaughtUp() {
+        TermIndex lastEntry = findLastEntry();
+        return lastEntry != null && context.guard().isAtVoteFloor(lastEntry);
+    }
+
+    ReplicaRole getRole() {
+        if (!isCaughtUp()) {
+            return ReplicaRole.RECOVERING;
+        }
+        return switch (getInfo().getCurrentRole()) {
+            case LEADER -> ReplicaRole.LEADER;
+            case CANDIDATE -> ReplicaRole.CANDIDATE;
+            default -> ReplicaRole.FOLLOWER;
+        };
+    }
+
+    PeerStatus getStatus() throws IOException {
+        TermIndex lastEntry = findLastEntry();
+        if (lastEntry == null) {
+            throw new IOException("the log is closed");
+        }
+        return new PeerStatus(
+                getInfo().getCurrentTerm(),
+                lastEntry,
+                isCaughtUp() ? PeerStatus.Health.CAUGHT_UP : PeerStatus.Health.RECOVERING);
+    }
+
+    void checkHealth() throws IOException {
+        Throwable cause = failure.get();
+        if (cause != null) {
+            throw new IOException(cause);
+        }
+        if (!getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+            throw new IOException("the Ratis server has stopped after an error");
+        }
+    }
+
+    void handleRequestVote(PeerConnection connection) throws IOException {
+        RequestVoteRequestProto request = connection.readMessage(RequestVoteRequestProto.parser());
+        context.guard().checkCandidate(request);
+        RequestVoteReplyProto reply = server.requestVote(request);
+        connection.beginReply();
+        connection.writeMessage(reply);
+    }
+
+    void handleAppendEntries(PeerConnection connection) throws IOException {
+        AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
+        AppendEntriesReplyProto reply;
+        try {
+            while (!appendPermit.tryAcquire(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+                sendProgress(connection);
+            }
+            reply = awaitReply(appendEntries(request), connection);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw IOUtils.toInterruptedIOException("interrupted while appending entries", e);
+        }
+        // Ratis acknowledges entries that are already in its cache, even if their write has failed.
+        long lastIndex = (request.hasPreviousLog() ? request.getPreviousLog().getIndex() : RaftLog.INVALID_LOG_INDEX)
+                + request.getEntriesCount();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && division.getRaftLog().getFlushIndex() < lastIndex) {
+            throw new IOException("entry " + lastIndex + " is not fsynced");
+        }
+        connection.beginReply();
+        connection.writeMessage(reply);
+    }
+
+    @Override
+    public void close() throws IOException {
+        recordFailure(new IOException("the replica is stopping"));
+        driver.stop();
+        try {
+            server.close();
+        } finally {
+            driver.closeMachine();
+        }
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request) {
+        CompletableFuture<AppendEntriesReplyProto> reply;
+        try {
+            checkHealth();
+            reply = ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+        } catch (IOException | RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        return reply.whenComplete((_, error) -> {
+            if (error != null) {
+                recordFailure(error);
+            }
+            appendPermit.release();
+        });
+    }
+
+    private AppendEntriesReplyProto awaitReply(Future<AppendEntriesReplyProto> reply, PeerConnection connection)
+            throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return reply.get(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                sendProgress(connection);
+            } catch (ExecutionException e) {
+                throw IOUtils.toIOException(e);
+            }
+        }
+    }
+
+    /** Tells the leader that this follower is alive, so that a slow fsync does not make the leader step down. */
+    private void sendProgress(PeerConnection connection) throws IOException {
+        checkHealth();
+        connection.sendProgress();
+    }
+
+    private void recordFailure(Throwable cause) {
+        failure.compareAndSet(null, cause);
+    }
+}

@@ -1,0 +1,136 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * Carries the outbound requests of Ratis over a {@link PeerNetwork}. Thread-safe.
+ *
+ * <p>The bundled transports offer no hook to withhold a vote, and take peer addresses from the replicated
+ * configuration. Here that configuration holds only the ids "0", "1" and "2", and never changes.
+ */
+final class RatisTransport implements ServerFactory, RaftServerRpc {
+    private static final String PARAMETER_KEY = RatisTransport.class.getName();
+
+    private final ReplicaOptions options;
+    private final PeerNetwork network;
+    private final RejoinGuard guard;
+    private final Consumer<Throwable> failureListener;
+
+    /** Ratis instantiates this class by name. */
+    static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(PARAMETER_KEY, RatisTransport.class);
+        }
+    }
+
+    RatisTransport(
+            ReplicaOptions options, PeerNetwork network, RejoinGuard guard, Consumer<Throwable> failureListener) {
+        this.options = options;
+        this.network = network;
+        this.guard = guard;
+        this.failureListener = failureListener;
+    }
+
+    static RaftPeerId toPeerId(int replica) {
+        return RaftPeerId.valueOf(Integer.toString(replica));
+    }
+
+    static int toReplica(RaftPeerId id) {
+        return Integer.parseInt(id.toString());
+    }
+
+    Parameters toParameters() {
+        Parameters parameters = new Parameters();
+        parameters.put(PARAMETER_KEY, this, RatisTransport.class);
+        return parameters;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+        return new FollowerAppender(division, state, follower, network, failureListener);
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        guard.checkCandidate(request);
+        int voter = toReplica(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
+        try (PeerConnection connection = network.connect(voter)) {
+            connection.beginRequest(PeerConnection.RequestType.REQUEST_VOTE);
+            connection.writeMessage(request);
+            connection.awaitReply();
+            return connection.readMessage(RequestVoteReplyProto.parser());
+        }
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        throw new UnsupportedOperationException("FollowerAppender sends entries on its own connection");
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+        throw new UnsupportedOperationException("followers fetch checkpoints with CheckpointTransfer");
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
+        throw new UnsupportedOperationException("leadership is never transferred");
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return options.peers().get(options.replica());
+    }
+
+    // The network outlives each Ratis server and owns the addresses and connections, so these have nothing to do.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception exception, boolean shouldReconnect) {}
+
+    @Override
+    public void close() {}
+}

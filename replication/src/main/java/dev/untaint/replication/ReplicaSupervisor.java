@@ -1,0 +1,386 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a replica on its own thread: repairs the files, creates the state machine, waits for the peers, starts Ratis,
+ * and starts over after a failure, a full disk, a corruption or a checkpoint transfer. Every recovery takes the path of
+ * an ordinary start. It retries until it is closed. Any thread may call the public methods.
+ */
+final class ReplicaSupervisor implements RaftReplica {
+    /** The replica stops below this much free space, and starts at twice as much. */
+    static final long MIN_FREE_BYTES = 32L << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final long RETRY_DELAY_MILLIS = 500;
+
+    private final ReplicaOptions options;
+    private final ReplicaContext context;
+    private final RejoinGuard guard;
+    private final StateMachineFactory factory;
+    private final LongSupplier freeBytes;
+    private final FileChannel directoryLock;
+    private final CheckpointTransfer transfer;
+    private final CheckpointFetcher fetcher;
+    private final Thread thread;
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
+    /** The last entry when the previous session stopped. A shorter log at the next start has lost entries. */
+    private TermIndex expectedLastEntry = TermIndex.INITIAL_VALUE;
+
+    /** Set before Ratis starts, since the state machine may lead and propose before {@link #session} is set. */
+    private volatile @Nullable StateMachineDriver driver;
+
+    private volatile @Nullable RatisSession session;
+    /** What peers are told while no session runs, or null while the files have not been read. */
+    private volatile @Nullable PeerStatus storedStatus;
+
+    private volatile @Nullable String reportedCorruption;
+    private volatile String stopReason = "starting";
+
+    private ReplicaSupervisor(
+            ReplicaContext context, StateMachineFactory factory, LongSupplier freeBytes, FileChannel directoryLock) {
+        this.context = context;
+        this.factory = factory;
+        this.freeBytes = freeBytes;
+        this.directoryLock = directoryLock;
+        options = context.options();
+        guard = context.guard();
+        transfer = new CheckpointTransfer(options.directory(), context.network(), context.checkpoints());
+        fetcher = new CheckpointFetcher(options, transfer);
+        thread = options.newThreadBuilder("supervisor").unstarted(this::superviseReplica);
+    }
+
+    static ReplicaSupervisor start(
+            ReplicaOptions options, Executor ownerExecutor, StateMachineFactory factory, LongSupplier freeBytes)
+            throws IOException {
+        LogFiles logFiles = new LogFiles(options);
+        logFiles.checkGroup();
+        DurableFiles.createDirectories(options.directory());
+        FileChannel lock = FileChannel.open(
+                options.directory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        PeerNetwork network;
+        try {
+            lockDirectory(lock, options.directory());
+            network = new PeerNetwork(options);
+        } catch (IOException e) {
+            lock.close();
+            throw e;
+        }
+        ReplicaContext context = new ReplicaContext(
+                options,
+                ownerExecutor,
+                network,
+                new RejoinGuard(options, network),
+                logFiles,
+                new CheckpointStore(options.directory()),
+                new Proposer.CommitStatistics(new LongAdder(), new LongAdder()));
+        ReplicaSupervisor supervisor = new ReplicaSupervisor(context, factory, freeBytes, lock);
+        network.startAccepting(supervisor::handleRequest);
+        supervisor.thread.start();
+        return supervisor;
+    }
+
+    @Override
+    public void propose(long term, byte[] command) {
+        if (command.length > MAX_COMMAND_BYTES) {
+            throw new IllegalArgumentException(
+                    "command must have at most " + MAX_COMMAND_BYTES + " bytes, got " + command.length);
+        }
+        Proposer proposer = findProposer();
+        if (proposer != null && proposer.getTerm() == term) {
+            proposer.propose(command);
+        }
+    }
+
+    @Override
+    public long getPendingBytes() {
+        Proposer proposer = findProposer();
+        return proposer == null ? 0 : proposer.getPendingBytes();
+    }
+
+    @Override
+    public int getLeaderReplica() {
+        RatisSession current = session;
+        RaftPeerId leader = current == null ? null : current.getInfo().getLeaderId();
+        return leader == null ? -1 : RatisTransport.toReplica(leader);
+    }
+
+    @Override
+    public String getProblem() {
+        RatisSession current = session;
+        if (current == null) {
+            return stopReason;
+        }
+        if (!current.isCaughtUp()) {
+            return "catching up with the other replicas" + guard.getQueryFailure();
+        }
+        return getLeaderReplica() < 0 ? "no leader is elected" : "";
+    }
+
+    @Override
+    public void reportCorruption(String reason) {
+        reportedCorruption = reason;
+    }
+
+    @Override
+    public void updatePeers(List<InetSocketAddress> peers) {
+        context.network().updatePeers(peers);
+    }
+
+    @Override
+    public ReplicaMetrics getMetrics() {
+        RatisSession current = session;
+        PeerStatus status = storedStatus;
+        long storedTerm = status == null ? 0 : status.term();
+        return new ReplicaMetrics(
+                current == null ? storedTerm : current.getInfo().getCurrentTerm(),
+                current == null ? ReplicaRole.RECOVERING : current.getRole(),
+                current == null ? -1 : current.getDriver().getAppliedIndex(),
+                context.statistics().count().sum(),
+                context.statistics().totalNanos().sum());
+    }
+
+    @Override
+    public void close() {
+        closeSignal.countDown();
+        context.network().close();
+        Threads.joinThread(thread);
+        fetcher.cancelFetch();
+        stopReason = "closed";
+        IOUtils.cleanup(LOG, directoryLock);
+    }
+
+    private static void lockDirectory(FileChannel lock, Path directory) throws IOException {
+        try {
+            if (lock.tryLock() == null) {
+                throw new IOException(directory + " is in use by another process");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException(directory + " is in use by another replica", e);
+        }
+    }
+
+    private @Nullable Proposer findProposer() {
+        StateMachineDriver current = driver;
+        return current == null ? null : current.getProposer();
+    }
+
+    private void superviseReplica() {
+        String lastFailure = "";
+        while (closeSignal.getCount() > 0) {
+            try {
+                try {
+                    runSession();
+                } catch (CorruptStateException e) {
+                    discardCorruptState(e);
+                }
+            } catch (IOException | RuntimeException | Error e) {
+                stopReason = Objects.toString(e.getMessage(), e.toString());
+                if (!stopReason.equals(lastFailure)) {
+                    LOG.error("{}: the replica has stopped and will restart", options.groupName(), e);
+                }
+                lastFailure = stopReason;
+                sleepUnlessClosed(RETRY_DELAY_MILLIS);
+            }
+        }
+    }
+
+    private void runSession() throws IOException {
+        if (storedStatus == null) {
+            loadFiles();
+        }
+        Path workingDirectory = options.directory().resolve("work");
+        FileUtils.deleteFully(workingDirectory);
+        checkFreeSpace(2 * MIN_FREE_BYTES);
+        if (!guard.hasVoteFloor()) {
+            // Before the slow steps, so that a peer that fails meanwhile does not block this start.
+            guard.queryPeers();
+        }
+        reportedCorruption = null;
+        try (RatisSession created = new RatisSession(context, createMachine(workingDirectory))) {
+            if (awaitVoteFloor()) {
+                storedStatus = null;
+                driver = created.getDriver();
+                created.start(guard.getMinTerm());
+                monitorSession(created);
+            }
+        } finally {
+            driver = null;
+        }
+    }
+
+    private void loadFiles() throws IOException {
+        guard.raiseMinTerm(context.logFiles().readTerm());
+        fetcher.installStagedCheckpoint();
+        context.checkpoints().loadNewest();
+        TermIndex lastEntry = context.logFiles().repairLog(context.checkpoints().getLastEntry());
+        if (lastEntry.compareTo(expectedLastEntry) < 0) {
+            guard.resetVoteFloor();
+        }
+        guard.raiseMinTerm(lastEntry.getTerm());
+        storedStatus = new PeerStatus(guard.getMinTerm(), lastEntry, PeerStatus.Health.RECOVERING);
+    }
+
+    private CheckpointedStateMachine createMachine(Path workingDirectory) throws IOException {
+        Path checkpointDirectory = context.checkpoints().getNewestStateDirectory();
+        Files.createDirectory(workingDirectory);
+        try {
+            return factory.create(this, workingDirectory, checkpointDirectory);
+        } catch (IOException | RuntimeException e) {
+            checkFreeSpace(MIN_FREE_BYTES);
+            if (checkpointDirectory == null) {
+                throw e;
+            }
+            throw new CorruptStateException("cannot restore " + checkpointDirectory, e);
+        }
+    }
+
+    /** Returns false if the replica was closed first. */
+    private boolean awaitVoteFloor() {
+        while (!guard.hasVoteFloor()) {
+            stopReason = "waiting for both other replicas, since this disk may be stale" + guard.getQueryFailure();
+            if (!sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
+                return false;
+            }
+            guard.queryPeers();
+        }
+        return true;
+    }
+
+    /** Returns when the replica is closed or a fetched checkpoint is ready. */
+    private void monitorSession(RatisSession started) throws IOException {
+        session = started;
+        try {
+            while (!fetcher.hasStagedCheckpoint() && sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
+                checkFreeSpace(MIN_FREE_BYTES);
+                String corruption = reportedCorruption;
+                if (corruption != null) {
+                    throw new CorruptStateException(corruption);
+                }
+                started.checkHealth();
+                context.network().closeBlockedConnections();
+                if (!started.isCaughtUp()) {
+                    guard.queryPeers();
+                }
+            }
+        } finally {
+            stopReason = "restarting";
+            session = null;
+            guard.raiseMinTerm(started.getInfo().getCurrentTerm());
+            TermIndex lastEntry = started.findLastEntry();
+            if (lastEntry == null) {
+                guard.resetVoteFloor();
+            } else {
+                expectedLastEntry = lastEntry;
+            }
+        }
+    }
+
+    /**
+     * Deletes the log and the checkpoints once both peers are caught up. A replica announces its corruption before it
+     * asks, so a defect that all three take for corruption cannot make two of them delete their files.
+     */
+    private void discardCorruptState(CorruptStateException corruption) throws IOException {
+        LOG.error("{}: the state is corrupt", options.groupName(), corruption);
+        storedStatus = new PeerStatus(guard.getMinTerm(), TermIndex.INITIAL_VALUE, PeerStatus.Health.CORRUPT);
+        guard.resetVoteFloor();
+        fetcher.cancelFetch();
+        try {
+            do {
+                stopReason = "waiting for both other replicas to rebuild this one: " + corruption.getMessage();
+                List<PeerStatus.Health> healths =
+                        guard.queryPeers().stream().map(PeerStatus::health).toList();
+                if (healths.contains(PeerStatus.Health.CORRUPT)) {
+                    throw new IOException("another replica is corrupt too: " + corruption.getMessage(), corruption);
+                }
+                if (Collections.frequency(healths, PeerStatus.Health.CAUGHT_UP) == ReplicaOptions.REPLICA_COUNT - 1) {
+                    context.logFiles().deleteLog();
+                    context.checkpoints().deleteAll();
+                    transfer.deleteAll();
+                    expectedLastEntry = TermIndex.INITIAL_VALUE;
+                    return;
+                }
+            } while (sleepUnlessClosed(POLL_INTERVAL_MILLIS));
+        } finally {
+            storedStatus = null;
+        }
+    }
+
+    private void checkFreeSpace(long requiredBytes) throws IOException {
+        if (freeBytes.getAsLong() < requiredBytes) {
+            throw new IOException(
+                    "disk full: " + options.directory() + " needs " + (2 * MIN_FREE_BYTES >> 20) + " MiB of free space");
+        }
+    }
+
+    /** Returns false if the replica is closed. */
+    private boolean sleepUnlessClosed(long millis) {
+        try {
+            return !closeSignal.await(millis, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            closeSignal.countDown();
+            return false;
+        }
+    }
+
+    private void handleRequest(PeerConnection.RequestType type, PeerConnection connection) throws IOException {
+        switch (type) {
+            case APPEND_ENTRIES -> requireSession().handleAppendEntries(connection);
+            case REQUEST_VOTE -> requireSession().handleRequestVote(connection);
+            case GET_STATUS -> {
+                PeerStatus stored = storedStatus;
+                PeerStatus status = stored != null ? stored : requireSession().getStatus();
+                connection.beginReply();
+                status.writeTo(connection.getOutput());
+            }
+            case OFFER_CHECKPOINT -> {
+                int leader = connection.getInput().readUnsignedByte();
+                long leaderStartIndex = connection.getInput().readLong();
+                if (session != null && context.checkpoints().getLastEntry().getIndex() < leaderStartIndex) {
+                    fetcher.startFetch(leader);
+                }
+                connection.beginReply();
+            }
+            case FETCH_CHECKPOINT -> sendCheckpoint(connection);
+        }
+    }
+
+    private void sendCheckpoint(PeerConnection connection) throws IOException {
+        try {
+            transfer.sendCheckpoint(connection);
+        } catch (CorruptStateException e) {
+            reportCorruption(String.valueOf(e.getMessage()));
+            throw e;
+        }
+    }
+
+    private RatisSession requireSession() throws IOException {
+        RatisSession current = session;
+        if (current == null) {
+            throw new IOException(stopReason);
+        }
+        return current;
+    }
+}

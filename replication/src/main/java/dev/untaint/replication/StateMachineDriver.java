@@ -1,0 +1,209 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine that Ratis sees. It passes committed entries and leadership changes to the owner thread in order.
+ *
+ * <p>Ratis calls it on its own threads. At {@link #MAX_BACKLOG_BYTES} of entries that the owner has yet to apply, the
+ * apply thread of Ratis waits. After the state machine has thrown, it gets no more entries.
+ */
+final class StateMachineDriver extends BaseStateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+    private static final int MAX_BACKLOG_BYTES = 8 << 20;
+    /** Roughly the heap that Ratis needs per entry, so that the byte bounds also bound the number of entries. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private final ReplicaContext context;
+    private final CheckpointedStateMachine machine;
+    private final Consumer<Throwable> failureListener;
+    private final Checkpointer checkpointer;
+    private final EntryDecoder decoder = new EntryDecoder();
+    private final Semaphore backlogPermits = new Semaphore(MAX_BACKLOG_BYTES);
+    private final CompletableFuture<RaftServer.Division> division = new CompletableFuture<>();
+    private long configurationTerm;
+    private volatile @Nullable Proposer proposer;
+    private volatile long appliedIndex;
+    private volatile boolean isStopped;
+
+    StateMachineDriver(ReplicaContext context, CheckpointedStateMachine machine, Consumer<Throwable> failureListener) {
+        this.context = context;
+        this.machine = machine;
+        this.failureListener = failureListener;
+        checkpointer = new Checkpointer(context.options(), context.checkpoints(), division::join);
+        TermIndex checkpointEntry = context.checkpoints().getLastEntry();
+        appliedIndex = checkpointEntry.getIndex();
+        setLastAppliedTermIndex(checkpointEntry);
+    }
+
+    /** Returns the proposer of the term that the state machine leads, or null. */
+    @Nullable Proposer getProposer() {
+        return proposer;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Skips all later entries, and ends the state machine's leadership. */
+    void stop() {
+        isStopped = true;
+        backlogPermits.release(MAX_BACKLOG_BYTES);
+        runOnOwnerAndWait(this::endLeadership);
+    }
+
+    /** Waits for a checkpoint in progress and closes the state machine. Must follow {@link #stop}. */
+    void closeMachine() {
+        checkpointer.awaitCompletion();
+        runOnOwnerAndWait(machine::close);
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        division.complete(server.getDivision(groupId));
+    }
+
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        TermIndex entry = context.checkpoints().getLastEntry();
+        return entry.getIndex() < 0 ? null : new FileListSnapshotInfo(List.of(), entry.getTerm(), entry.getIndex());
+    }
+
+    /** Runs under the lock that guards the term, so an entry cannot slip into a later term of the same leader. */
+    @Override
+    public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
+        long term = EntryEncoder.readTerm(transaction.getClientRequest().getMessage().getContent());
+        if (!Proposer.isLeaderOfTerm(division.join(), term)) {
+            throw new StateMachineException("term " + term + " has ended", false);
+        }
+        return transaction;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        TermIndex position = TermIndex.valueOf(entry);
+        if (!isStopped) {
+            ByteString data = entry.getStateMachineLogEntry().getLogData();
+            int entryBytes = data.size() + ENTRY_OVERHEAD_BYTES;
+            backlogPermits.acquireUninterruptibly(entryBytes);
+            runOnOwner(() -> {
+                backlogPermits.release(entryBytes);
+                applyEntry(position, data);
+                checkpointer.recordEntry(entryBytes);
+                if (decoder.isAtCommandBoundary()) {
+                    checkpointer.startIfDue(machine, position);
+                }
+            });
+        }
+        updateLastAppliedTermIndex(position);
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        configurationTerm = term;
+        runOnOwner(() -> appliedIndex = index);
+    }
+
+    /** Ratis calls this right after it has applied the configuration entry that begins this leader's term. */
+    @Override
+    public void notifyLeaderReady() {
+        long term = configurationTerm;
+        runOnOwner(() -> beginLeadership(term));
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        runOnOwner(this::endLeadership);
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        failureListener.accept(cause);
+    }
+
+    private void applyEntry(TermIndex position, ByteString data) {
+        List<byte[]> commands = decoder.decodeEntry(data);
+        Proposer current = proposer;
+        if (current != null && current.getTerm() == position.getTerm()) {
+            current.recordApplied(commands);
+        }
+        if (!commands.isEmpty()) {
+            machine.apply(commands);
+        }
+        appliedIndex = position.getIndex();
+    }
+
+    private void beginLeadership(long term) {
+        if (Proposer.isLeaderOfTerm(division.join(), term)) {
+            Proposer created = new Proposer(term, division.join(), context.statistics(), failureListener);
+            context.options().newThreadBuilder("proposer").start(created::submitEntries);
+            proposer = created;
+            LOG.info("{}: leading term {}", context.options().groupName(), term);
+            machine.onLeadershipGained(term);
+        }
+    }
+
+    private void endLeadership() {
+        Proposer current = proposer;
+        if (current != null) {
+            proposer = null;
+            current.stop();
+            LOG.info("{}: no longer leading term {}", context.options().groupName(), current.getTerm());
+            machine.onLeadershipLost();
+        }
+    }
+
+    private void runOnOwner(Runnable task) {
+        try {
+            context.ownerExecutor().execute(() -> {
+                try {
+                    if (!isStopped) {
+                        task.run();
+                    }
+                } catch (RuntimeException | Error e) {
+                    handleFailure(e);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            handleFailure(e);
+        }
+    }
+
+    private void handleFailure(Throwable cause) {
+        isStopped = true;
+        failureListener.accept(cause);
+    }
+
+    private void runOnOwnerAndWait(Runnable task) {
+        try {
+            CompletableFuture.runAsync(task, context.ownerExecutor()).join();
+        } catch (RuntimeException e) {
+            LOG.error("{}: the state machine failed to stop", context.options().groupName(), e);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package dev.untaint.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contract of the log when no disk loses data. */
+@Timeout(120)
+class RaftReplicaTest {
+    @TempDir
+    private Path directory;
+
+    private TestGroup group;
+
+    @BeforeEach
+    void startGroup() throws IOException {
+        group = new TestGroup(directory, ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES);
+        group.assertConverges();
+    }
+
+    @AfterEach
+    void closeGroup() throws IOException {
+        group.close();
+    }
+
+    @Test
+    void commitsConcurrentProposalsInOrderAndInFewEntries() {
+        TestReplica leader = group.awaitLeader();
+        List<Long> expected = new ArrayList<>(leader.getIds());
+        for (int i = 0; i < 5_000; i++) {
+            expected.add(group.propose(leader, leader.getLeaderTerm(), 300));
+        }
+        group.propose(leader, leader.getLeaderTerm() + 1, 300);
+        expected.add(group.propose(leader, leader.getLeaderTerm(), RaftReplica.MAX_COMMAND_BYTES));
+
+        TestGroup.waitUntil("the last command", () -> leader.getMachine().hasLastId(expected.getLast()));
+
+        assertThat(leader.getIds()).isEqualTo(expected);
+        assertThat(leader.getLog().getPendingBytes()).isZero();
+        assertThat(leader.getLog().getMetrics().role()).isEqualTo(ReplicaRole.LEADER);
+        assertThat(leader.getLog().getMetrics().commitCount()).isBetween(40L, 1_000L);
+        assertThatThrownBy(() -> group.propose(leader, leader.getLeaderTerm(), RaftReplica.MAX_COMMAND_BYTES + 1))
+                .hasMessageContaining("at most");
+        group.assertConverges();
+    }
+
+    @Test
+    void isolatedLeaderStepsDownAndLosesOnlyUnacknowledgedCommands() {
+        TestReplica leader = group.awaitLeader();
+        leader.setIsolated(true);
+        long lostId = group.propose(leader, leader.getLeaderTerm(), 300);
+
+        TestGroup.waitUntil("the leader to step down", () -> leader.getLeaderTerm() == 0);
+        assertThat(leader.getLog().getProblem()).contains("no leader");
+        group.commitCommands(3);
+        leader.setIsolated(false);
+
+        group.assertConverges();
+        assertThat(leader.getIds()).doesNotContain(lostId);
+    }
+
+    /** The medians keep a busy machine's scheduling delays out of the result. */
+    @Test
+    void leaderFailureCostsAboutOneSecond() throws IOException {
+        List<Duration> outages = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            TestReplica leader = group.awaitLeader();
+            long startNanos = System.nanoTime();
+            leader.setIsolated(true);
+            group.awaitLeader();
+            outages.add(Duration.ofNanos(System.nanoTime() - startNanos));
+            leader.stop();
+            leader.setIsolated(false);
+            group.start(leader);
+            group.assertConverges();
+        }
+        assertThat(outages.stream().sorted().toList().get(1)).isLessThan(Duration.ofMillis(1_200));
+    }
+
+    @Test
+    void followerFailureAndRejoinDelayNoCommit() throws IOException {
+        TestReplica leader = group.awaitLeader();
+        long term = leader.getLeaderTerm();
+        TestReplica follower = group.getOthers(leader).getFirst();
+        List<Duration> latencies = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            follower.setIsolated(true);
+            latencies.add(measureCommit());
+            follower.stop();
+            follower.setIsolated(false);
+            latencies.add(measureCommit());
+            group.start(follower);
+            latencies.add(measureCommit());
+            group.assertConverges();
+        }
+        assertThat(latencies.stream().sorted().toList().get(6)).isLessThan(Duration.ofMillis(100));
+        assertThat(leader.getLeaderTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void fullDiskIsReportedAndRecoversWhenSpaceIsFreed() {
+        TestReplica leader = group.awaitLeader();
+        leader.setFreeBytes(0);
+        TestGroup.waitUntil("the refusal", () -> leader.getLog().getProblem().startsWith("disk full"));
+        group.commitCommands(3);
+
+        group.getReplicas().forEach(replica -> replica.setFreeBytes(0));
+        for (TestReplica replica : group.getReplicas()) {
+            TestGroup.waitUntil("the refusal", () -> replica.getLog().getProblem().startsWith("disk full"));
+        }
+        assertThat(group.findLeader()).isEmpty();
+
+        group.getOthers(leader).forEach(replica -> replica.setFreeBytes(Long.MAX_VALUE));
+        group.commitCommands(3);
+        leader.setFreeBytes(Long.MAX_VALUE);
+        group.assertConverges();
+    }
+
+    @Test
+    void stateMachineThatThrowsIsReplacedAndAppliesEachEntryOnce() {
+        TestReplica leader = group.awaitLeader();
+        leader.getMachine().failNextApply();
+
+        group.commitCommands(3);
+
+        group.assertConverges();
+        assertThat(leader.getFactoryCallCount()).isEqualTo(2);
+    }
+
+    @Test
+    void blockedOwnerThreadBoundsTheBacklog() {
+        TestReplica leader = group.awaitLeader();
+        TestReplica follower = group.getOthers(leader).getFirst();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        follower.getOwner().execute(release::join);
+        try {
+            group.propose(leader, leader.getLeaderTerm(), 30 << 20);
+            group.commitCommands(1);
+            TestGroup.waitUntil("a backlog", () -> follower.getOwner().getQueue().size() >= 7);
+            await().during(Duration.ofMillis(300))
+                    .until(() -> follower.getOwner().getQueue().size() <= 8);
+        } finally {
+            release.complete(null);
+        }
+        group.assertConverges();
+    }
+
+    @Test
+    void refusesPortOrDirectoryInUseAndDirectoryOfAnotherGroup() {
+        TestReplica running = group.getReplicas().getFirst();
+        assertThatThrownBy(() -> startReplica(directory.resolve("other"), "group", running.getAddress()))
+                .hasMessageContaining("cannot listen on");
+        assertThatThrownBy(() -> startReplica(running.getDirectory(), "group", TestReplica.findFreeAddress()))
+                .hasMessageContaining("is in use");
+        running.stop();
+        assertThatThrownBy(() -> startReplica(running.getDirectory(), "other", running.getAddress()))
+                .hasMessageContaining("does not belong to group other");
+    }
+
+    @Test
+    void peersRefuseReplicaOfAnotherGroup() throws IOException {
+        try (RaftReplica stranger = startReplica(directory.resolve("other"), "other", TestReplica.findFreeAddress())) {
+            TestGroup.waitUntil("the refusal", () -> stranger.getProblem().contains("this address serves"));
+            assertThat(stranger.getMetrics().role()).isEqualTo(ReplicaRole.RECOVERING);
+        }
+    }
+
+    private Duration measureCommit() {
+        long startNanos = System.nanoTime();
+        group.commitCommands(1);
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    private RaftReplica startReplica(Path dataDirectory, String groupName, InetSocketAddress address)
+            throws IOException {
+        List<TestReplica> replicas = group.getReplicas();
+        List<InetSocketAddress> peers =
+                List.of(address, replicas.get(1).getAddress(), replicas.get(2).getAddress());
+        return RaftReplica.start(
+                new ReplicaOptions(dataDirectory, "cluster", groupName, 0, peers, 0, 1 << 20),
+                Runnable::run,
+                (_, working, checkpoint) -> new RecordingMachine(Thread.currentThread(), working, checkpoint));
+    }
+}
