@@ -1,0 +1,248 @@
+package dev.untaint.benchmarks;
+
+import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
+import dev.untaint.benchmarks.figures.BaselineFigures;
+import dev.untaint.benchmarks.figures.Interval;
+import dev.untaint.benchmarks.figures.RepairImpact;
+import dev.untaint.benchmarks.figures.TimeSeries;
+import dev.untaint.benchmarks.figures.TrafficShape;
+import dev.untaint.benchmarks.figures.Usage;
+import dev.untaint.benchmarks.load.LoadGenerator;
+import dev.untaint.benchmarks.load.LoadRun;
+import dev.untaint.benchmarks.load.Sample;
+import dev.untaint.benchmarks.load.SampleLog;
+import dev.untaint.benchmarks.load.Slice;
+import dev.untaint.benchmarks.profile.Profile;
+import dev.untaint.benchmarks.verification.Closure;
+import dev.untaint.benchmarks.verification.KeyReader;
+import dev.untaint.benchmarks.verification.LedgerCheck;
+import dev.untaint.benchmarks.verification.RepairVerifier;
+import dev.untaint.benchmarks.workload.Phase;
+import dev.untaint.benchmarks.workload.Workload;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairStatus;
+import dev.untaint.client.ServiceClient;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.examples.tamberlo.Gateway;
+import dev.untaint.examples.tamberlo.Tamberlo;
+import dev.untaint.launcher.ClusterSpec;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run against a new, running Tamberlo cluster: it loads the history, measures the live mix, repairs the attack
+ * under load, and verifies the result. Without tracking it runs no repair. Owned by one thread.
+ */
+public final class Benchmark implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+    /** Loading pauses while more child requests and effects than this are pending per request in flight. */
+    private static final int MAX_BACKLOG_FACTOR = 20;
+
+    /** A shop is about a hundred calls, so the set-up keeps fewer requests in flight than the history. */
+    private static final int SETUP_CONCURRENCY_DIVISOR = 10;
+
+    private final Profile profile;
+    private final Workload workload;
+    private final ClusterFile cluster;
+    private final @Nullable ManagedCluster managedCluster;
+    private final Consumer<String> progress;
+    private final AdminClient admin;
+    private final ServiceClient services;
+    private final ClusterMonitor monitor;
+    private final LoadGenerator generator;
+    private final Map<Phase, SampleLog> samples = new EnumMap<>(Phase.class);
+    private final List<String> violations = new ArrayList<>();
+
+    private Benchmark(Profile profile, Workload workload, ClusterFile cluster, @Nullable ManagedCluster managedCluster, Consumer<String> progress) {
+        this.profile = profile;
+        this.workload = workload;
+        this.cluster = cluster;
+        this.managedCluster = managedCluster;
+        this.progress = progress;
+        admin = new AdminClient(cluster);
+        services = new ServiceClient(cluster);
+        monitor = new ClusterMonitor(cluster, admin);
+        List<InetSocketAddress> gateways = cluster.getServiceNodes().stream()
+                .filter(node -> node.service().equals(Gateway.NAME))
+                .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
+                .map(NodeConfig::getHttpAddress)
+                .toList();
+        generator = new LoadGenerator(workload, Slice.ALL, profile.traffic().generatorThreads(), cluster.toTopology(), gateways);
+    }
+
+    /** Starts the cluster of {@code spec} in {@code directory}, runs on it, and stops it whatever happens. */
+    public static BenchmarkResult runLocally(Profile profile, ClusterSpec spec, Path directory, Consumer<String> progress)
+            throws InterruptedException {
+        var workload = new Workload(profile);
+        progress.accept("Starting %d services on %d shards, and %d log nodes".formatted(
+                spec.shardCounts().size(),
+                spec.shardCounts().values().stream().mapToInt(count -> count).sum(),
+                spec.logGroupCount() * NodeIds.REPLICA_COUNT));
+        try (var managed = ManagedCluster.start(directory, spec);
+                var benchmark = new Benchmark(profile, workload, managed.getClusterFile(), managed, progress)) {
+            return benchmark.run();
+        }
+    }
+
+    /** Runs on a cluster that is already running, and leaves it running. The profile's cluster is ignored. */
+    public static BenchmarkResult runOn(Profile profile, ClusterFile cluster, Consumer<String> progress) throws InterruptedException {
+        if (!cluster.application().equals(Tamberlo.NAME)) {
+            throw new BenchmarkException("the cluster runs " + cluster.application() + ", expected " + Tamberlo.NAME);
+        }
+        if (profile.faults().killsAnyNode()) {
+            throw new BenchmarkException("the profile's faults need a cluster that the benchmark starts itself");
+        }
+        try (var benchmark = new Benchmark(profile, new Workload(profile), cluster, null, progress)) {
+            return benchmark.run();
+        }
+    }
+
+    @Override
+    public void close() {
+        generator.close();
+        monitor.close();
+        services.close();
+        admin.close();
+    }
+
+    private BenchmarkResult run() throws InterruptedException {
+        if (!admin.listRepairs().isEmpty()) {
+            throw new BenchmarkException("the cluster has earlier repairs; the benchmark needs a new cluster");
+        }
+        progress.accept("Opening %,d shops".formatted(profile.population().sellers()));
+        loadPhase(Phase.SETUP, Math.ceilDiv(profile.history().concurrency(), SETUP_CONCURRENCY_DIVISOR));
+        progress.accept("Loading a history of %,d commands, of which %s forges %,d".formatted(
+                profile.history().commands(), Workload.ATTACKER, profile.attack().getForgedCount()));
+        Interval historyLoad = loadPhase(Phase.HISTORY, profile.history().concurrency());
+        monitor.waitUntilIdle();
+        BaselineFigures baseline = measureBaseline();
+        RepairResult repair = cluster.settings().trackingEnabled() ? measureRepair() : null;
+        violations.addAll(LedgerCheck.check(new KeyReader(services), workload.getSellerIds(), profile.faults().killsAnyNode()));
+
+        var responses = new LinkedHashMap<String, Map<Integer, Long>>();
+        samples.forEach((phase, log) -> responses.put(phase.name().toLowerCase(Locale.ROOT), countResponses(log)));
+        TrafficShape shape = TrafficShape.compute(Objects.requireNonNull(samples.get(Phase.BASELINE)));
+        return new BenchmarkResult(
+                violations.isEmpty(), violations, repair, baseline, shape, historyLoad.getSeconds(), responses, profile);
+    }
+
+    /** Sends a bounded phase as fast as the cluster takes it, and fails unless nearly all of it was acknowledged. */
+    private Interval loadPhase(Phase phase, int concurrency) throws InterruptedException {
+        var paused = new AtomicBoolean();
+        long startNanos = System.nanoTime();
+        long reportNanos = startNanos;
+        long requestCount = workload.countRequests(phase);
+        LoadRun load = generator.startClosedLoop(phase, concurrency, paused::get);
+        while (!load.isFinished()) {
+            Thread.sleep(POLL_INTERVAL);
+            long backlog = monitor.readBacklog();
+            paused.set(backlog > (long) MAX_BACKLOG_FACTOR * concurrency);
+            var elapsed = new Interval(startNanos, System.nanoTime());
+            if (elapsed.endNanos() - reportNanos > PROGRESS_INTERVAL.toNanos()) {
+                reportNanos = elapsed.endNanos();
+                long count = load.getCompletedCount();
+                progress.accept("  %d%% loaded, %,.0f requests/s, %,d child requests and effects pending"
+                        .formatted(100 * count / requestCount, count / elapsed.getSeconds(), backlog));
+            }
+        }
+        var interval = new Interval(startNanos, System.nanoTime());
+        SampleLog log = stopLoad(phase, load);
+        long failedCount = log.stream().filter(sample -> !sample.isSuccessful()).count();
+        if (failedCount > (phase == Phase.SETUP ? 0 : requestCount / 100)) {
+            throw new BenchmarkException("%d of the %d requests of phase %s failed; responses by status: %s"
+                    .formatted(failedCount, requestCount, phase, countResponses(log)));
+        }
+        return interval;
+    }
+
+    private BaselineFigures measureBaseline() throws InterruptedException {
+        long startBytes = monitor.sealHistory();
+        Usage startUsage = monitor.readUsage();
+        progress.accept("Offering %,d requests/s of live traffic".formatted(profile.traffic().requestsPerSecond()));
+        LoadRun load = startLiveLoad(Phase.BASELINE);
+        Thread.sleep(Duration.ofSeconds(profile.timing().warmupSeconds()));
+        Usage windowStartUsage = monitor.readUsage();
+        long windowStartNanos = System.nanoTime();
+        Thread.sleep(Duration.ofSeconds(profile.timing().baselineSeconds()));
+        var window = new Interval(windowStartNanos, System.nanoTime());
+        Usage windowUsage = monitor.readUsage().minus(windowStartUsage);
+        SampleLog log = stopLoad(Phase.BASELINE, load);
+        monitor.waitUntilIdle();
+        long callCount = monitor.readUsage().minus(startUsage).calls();
+        var figures = BaselineFigures.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
+        progress.accept("  %,.0f requests/s succeeded; p99 %.1f ms for queries, %.1f ms for commands; %.0f us of CPU and %.0f B per call"
+                .formatted(figures.achievedRate(), figures.queryP99Millis(), figures.commandP99Millis(), figures.cpuMicrosPerCall(), figures.logBytesPerCall()));
+        return figures;
+    }
+
+    private RepairResult measureRepair() throws InterruptedException {
+        Profile.Timing timing = profile.timing();
+        long startNanos = System.nanoTime();
+        LoadRun load = startLiveLoad(Phase.REPAIR);
+        Thread.sleep(Duration.ofSeconds(timing.leadInSeconds()));
+        progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
+        CompletableFuture<Set<String>> faults = managedCluster != null && profile.faults().killsAnyNode()
+                ? new FaultInjector(profile, managedCluster, admin.getClusterStatus(), progress).start()
+                : CompletableFuture.completedFuture(Set.of());
+        RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
+        faults.join();
+        Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
+        var span = new Interval(startNanos, System.nanoTime());
+        SampleLog log = stopLoad(Phase.REPAIR, load);
+        monitor.waitUntilIdle();
+
+        RepairStatus status = repair.status();
+        Closure closure = Closure.read(admin, status.getId());
+        RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
+        progress.accept("  untainted traffic kept %.1f%% of its throughput".formatted(100 * impact.untaintedThroughputRatio()));
+        RepairVerifier.Outcome outcome =
+                new RepairVerifier(cluster, admin, new KeyReader(services), progress).verify(status, closure, samples.values());
+        violations.addAll(outcome.violations());
+        return new RepairResult(
+                status.getMarkedRequests(),
+                status.getTaintedRequests(),
+                status.getChangedFields(),
+                status.json().required("plan_seconds").asDouble(),
+                repair.interval().getSeconds(),
+                status.json().required("longest_hold_millis").asLong(),
+                impact,
+                outcome.findings(),
+                repair.states(),
+                TimeSeries.compute(log, span, repair.interval().startNanos()));
+    }
+
+    private LoadRun startLiveLoad(Phase phase) {
+        return generator.startOpenLoop(phase, profile.traffic().requestsPerSecond(), profile.seed());
+    }
+
+    private SampleLog stopLoad(Phase phase, LoadRun load) {
+        SampleLog log = load.stop();
+        samples.put(phase, log);
+        return log;
+    }
+
+    private static Map<Integer, Long> countResponses(SampleLog log) {
+        return log.stream().collect(Collectors.groupingBy(Sample::status, TreeMap::new, Collectors.counting()));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.untaint.benchmarks;
+
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.untaint.benchmarks.figures.BaselineFigures;
+import dev.untaint.benchmarks.figures.RepairImpact;
+import dev.untaint.benchmarks.figures.TimeSeries;
+import dev.untaint.benchmarks.figures.TrafficShape;
+import dev.untaint.benchmarks.profile.Profile;
+import dev.untaint.benchmarks.verification.RepairFindings;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The result of a run, as {@code docs/benchmark.md} describes it.
+ *
+ * @param repair null for a run without tracking
+ * @param responses the number of responses by phase and HTTP status; status 0 means no response
+ */
+@JsonPropertyOrder({"verified", "violations", "repair", "baseline"})
+public record BenchmarkResult(
+        boolean verified,
+        List<String> violations,
+        @JsonUnwrapped @Nullable RepairResult repair,
+        @JsonUnwrapped BaselineFigures baseline,
+        TrafficShape trafficShape,
+        double historyLoadSeconds,
+        Map<String, Map<Integer, Long>> responses,
+        Profile profile) {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .build();
+
+    /**
+     * The figures of the repair.
+     *
+     * @param states each state that polling saw, in order
+     */
+    @JsonPropertyOrder({"markedRequests", "taintedRequests", "changedFields", "planSeconds", "repairSeconds", "longestHoldMillis", "impact", "findings"})
+    public record RepairResult(
+            long markedRequests,
+            long taintedRequests,
+            long changedFields,
+            double planSeconds,
+            double repairSeconds,
+            long longestHoldMillis,
+            @JsonUnwrapped RepairImpact impact,
+            @JsonUnwrapped RepairFindings findings,
+            List<StateChange> states,
+            List<TimeSeries.Point> timeSeries) {}
+
+    /** A state of the repair, first seen {@code startMillis} after it was submitted. */
+    public record StateChange(String state, long startMillis) {}
+
+    public String toJson() {
+        return MAPPER.writeValueAsString(this) + "\n";
+    }
+}

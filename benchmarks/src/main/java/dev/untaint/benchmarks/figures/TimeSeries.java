@@ -1,0 +1,61 @@
+package dev.untaint.benchmarks.figures;
+
+import dev.untaint.benchmarks.load.SampleLog;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Throughput and latency in buckets of 100 ms. */
+public final class TimeSeries {
+    static final long BUCKET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private TimeSeries() {}
+
+    /**
+     * One bucket. Latencies are those of the requests that were due in it.
+     *
+     * @param startMillis relative to the origin, so negative before it
+     * @param achievedRate the successful responses per second that arrived in the bucket
+     */
+    public record Point(
+            long startMillis,
+            double offeredRate,
+            double achievedRate,
+            double queryP50Millis,
+            double queryP99Millis,
+            double commandP50Millis,
+            double commandP99Millis) {}
+
+    /** Returns the buckets that lie wholly in {@code span}, aligned so that one starts at {@code originNanos}. */
+    public static List<Point> compute(SampleLog samples, Interval span, long originNanos) {
+        long firstBucket = Math.ceilDiv(span.startNanos() - originNanos, BUCKET_NANOS);
+        int count = (int) Math.max(0, Math.floorDiv(span.endNanos() - originNanos, BUCKET_NANOS) - firstBucket);
+        long startNanos = originNanos + firstBucket * BUCKET_NANOS;
+        var covered = new Interval(startNanos, startNanos + count * BUCKET_NANOS);
+        List<Latencies> latencies = Stream.generate(() -> new Latencies(2)).limit(count).toList();
+        long[] achievedCounts = new long[count];
+        samples.stream().forEach(sample -> {
+            if (covered.contains(sample.intendedNanos())) {
+                latencies.get((int) ((sample.intendedNanos() - startNanos) / BUCKET_NANOS)).add(sample);
+            }
+            if (sample.isSuccessful() && covered.contains(sample.getCompletionNanos())) {
+                achievedCounts[(int) ((sample.getCompletionNanos() - startNanos) / BUCKET_NANOS)]++;
+            }
+        });
+        return IntStream.range(0, count)
+                .mapToObj(index -> createPoint(firstBucket + index, latencies.get(index), achievedCounts[index]))
+                .toList();
+    }
+
+    private static Point createPoint(long bucket, Latencies latencies, long achievedCount) {
+        return new Point(
+                TimeUnit.NANOSECONDS.toMillis(bucket * BUCKET_NANOS),
+                latencies.getCount() * 1e9 / BUCKET_NANOS,
+                achievedCount * 1e9 / BUCKET_NANOS,
+                latencies.getQueryMillis(50),
+                latencies.getQueryMillis(99),
+                latencies.getCommandMillis(50),
+                latencies.getCommandMillis(99));
+    }
+}

@@ -1,0 +1,5 @@
+/** The benchmark's figures, computed from samples and counters without I/O. */
+@NullMarked
+package dev.untaint.benchmarks.figures;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,111 @@
+package dev.untaint.benchmarks.load;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The connections of one event loop to one gateway shard, opened on demand. Owned by that event loop.
+ *
+ * <p>At {@code maxConnectionCount}, requests queue, and their latency includes the wait. At {@link #MAX_QUEUE_LENGTH}
+ * they fail. A failed connection attempt fails the oldest queued request.
+ */
+final class ConnectionPool {
+    private static final int MAX_QUEUE_LENGTH = 100_000;
+    private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+    private final Bootstrap bootstrap;
+    private final String host;
+    private final int maxConnectionCount;
+    private final Set<Connection> connections = new HashSet<>();
+    private final Deque<Connection> idle = new ArrayDeque<>();
+    private final Deque<Exchange> queue = new ArrayDeque<>();
+    private int connectingCount;
+
+    ConnectionPool(EventLoop eventLoop, InetSocketAddress address, int maxConnectionCount) {
+        this.host = address.getHostString() + ":" + address.getPort();
+        this.maxConnectionCount = maxConnectionCount;
+        bootstrap = new Bootstrap()
+                .group(eventLoop)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .remoteAddress(address)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new HttpResponseDecoder(new HttpDecoderConfig().setValidateHeaders(false)));
+                    }
+                });
+    }
+
+    void send(Exchange exchange) {
+        Connection connection = idle.pollLast();
+        if (connection != null) {
+            connection.send(exchange);
+        } else if (queue.size() < MAX_QUEUE_LENGTH) {
+            queue.add(exchange);
+            connectIfNeeded();
+        } else {
+            exchange.fail();
+        }
+    }
+
+    void release(Connection connection) {
+        Exchange next = queue.poll();
+        if (next == null) {
+            idle.add(connection);
+        } else {
+            connection.send(next);
+        }
+    }
+
+    void remove(Connection connection) {
+        connections.remove(connection);
+        idle.remove(connection);
+        connectIfNeeded();
+    }
+
+    void failTimedOutRequests(long nowNanos) {
+        while (!queue.isEmpty() && queue.element().hasTimedOut(nowNanos)) {
+            queue.remove().fail();
+        }
+        List.copyOf(connections).forEach(connection -> connection.closeIfTimedOut(nowNanos));
+    }
+
+    private void connectIfNeeded() {
+        if (connectingCount < queue.size() && connections.size() + connectingCount < maxConnectionCount) {
+            connectingCount++;
+            ChannelFuture attempt = bootstrap.connect();
+            // A new task, because an attempt that fails at once would otherwise recurse through the whole queue.
+            attempt.addListener(done -> bootstrap.config().group().execute(() -> finishConnecting(attempt)));
+        }
+    }
+
+    private void finishConnecting(ChannelFuture attempt) {
+        connectingCount--;
+        if (attempt.channel().isActive()) {
+            var connection = new Connection(this, attempt.channel(), host);
+            attempt.channel().pipeline().addLast(connection);
+            connections.add(connection);
+            release(connection);
+            return;
+        }
+        Exchange failed = queue.poll();
+        connectIfNeeded();
+        if (failed != null) {
+            failed.fail();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.untaint.benchmarks.load;
+
+import dev.untaint.benchmarks.workload.Phase;
+import dev.untaint.benchmarks.workload.Workload;
+import dev.untaint.core.cluster.Topology;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Sends a workload to the gateway over HTTP. Its threads share nothing: each has its own connections, slice of the
+ * requests and sample log. Several generators can split a run in the same way, with one {@link Slice} each.
+ */
+public final class LoadGenerator implements AutoCloseable {
+    private static final int MAX_CONNECTION_COUNT = 12_000;
+
+    private final Workload workload;
+    private final Slice slice;
+    private final EventLoopGroup eventLoops;
+    private final List<Router> routers = new ArrayList<>();
+
+    /** {@code gateways} holds the HTTP address of each gateway shard, by shard index. */
+    public LoadGenerator(Workload workload, Slice slice, int threadCount, Topology topology, List<InetSocketAddress> gateways) {
+        this.workload = workload;
+        this.slice = slice;
+        eventLoops = new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
+        for (int index = 0; index < threadCount; index++) {
+            EventLoop eventLoop = eventLoops.next();
+            var router = new Router(eventLoop, topology, gateways, MAX_CONNECTION_COUNT / threadCount);
+            eventLoop.scheduleWithFixedDelay(router::failTimedOutRequests, 1, 1, TimeUnit.SECONDS);
+            routers.add(router);
+        }
+    }
+
+    /** Offers this generator's share of {@code totalRate} requests per second. */
+    public LoadRun startOpenLoop(Phase phase, double totalRate, long seed) {
+        return start((router, part) -> new OpenLoopDriver(router, workload, phase, part, totalRate, seed));
+    }
+
+    /** Sends this generator's slice of {@code phase} as fast as it is answered, except while {@code isPaused}. */
+    public LoadRun startClosedLoop(Phase phase, int concurrency, BooleanSupplier isPaused) {
+        int threadConcurrency = Math.ceilDiv(concurrency, routers.size());
+        return start((router, part) -> new ClosedLoopDriver(router, workload, phase, part, threadConcurrency, isPaused));
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private LoadRun start(BiFunction<Router, Slice, Driver> createDriver) {
+        return new LoadRun(IntStream.range(0, routers.size())
+                .mapToObj(index -> createDriver.apply(routers.get(index), slice.split(index, routers.size())))
+                .toList());
+    }
+}

@@ -1,0 +1,49 @@
+package dev.untaint.benchmarks.load;
+
+import dev.untaint.benchmarks.workload.UserRequest;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.examples.tamberlo.Gateway;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Sends each request of one event loop to the gateway shard that owns its key. Queries and commands have separate
+ * connections, so that held commands never delay a query inside the generator.
+ */
+final class Router {
+    private static final int MIN_POOL_SIZE = 8;
+
+    private final EventLoop eventLoop;
+    private final Topology topology;
+    private final List<ConnectionPool> queryPools;
+    private final List<ConnectionPool> commandPools;
+
+    /** {@code gateways} holds the HTTP address of each gateway shard, by shard index. */
+    Router(EventLoop eventLoop, Topology topology, List<InetSocketAddress> gateways, int maxConnectionCount) {
+        this.eventLoop = eventLoop;
+        this.topology = topology;
+        int poolSize = Math.max(MIN_POOL_SIZE, maxConnectionCount / (2 * gateways.size()));
+        Function<InetSocketAddress, ConnectionPool> createPool = address -> new ConnectionPool(eventLoop, address, poolSize);
+        queryPools = gateways.stream().map(createPool).toList();
+        commandPools = gateways.stream().map(createPool).toList();
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    void send(Exchange exchange) {
+        UserRequest request = exchange.request();
+        int index = Objects.requireNonNull(topology.findOwner(Gateway.NAME, request.user())).index();
+        (request.kind().isCommand() ? commandPools : queryPools).get(index).send(exchange);
+    }
+
+    void failTimedOutRequests() {
+        long nowNanos = System.nanoTime();
+        Stream.concat(queryPools.stream(), commandPools.stream()).forEach(pool -> pool.failTimedOutRequests(nowNanos));
+    }
+}

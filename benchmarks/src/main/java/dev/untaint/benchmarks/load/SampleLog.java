@@ -1,0 +1,75 @@
+package dev.untaint.benchmarks.load;
+
+import dev.untaint.benchmarks.workload.RequestKind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * An append-only list of samples, in three longs each and in chunks, so that growth never pauses the generator. Not
+ * thread-safe.
+ *
+ * <pre>
+ * word 0: intendedNanos
+ * word 1: requestId
+ * word 2: latencyMicros (bits 36-63) | status (26-35) | callCount (14-25) | depth (8-13) | epoch (4-7) | kind (0-3)
+ * </pre>
+ */
+public final class SampleLog {
+    private static final int WORD_COUNT = 3;
+    private static final int CHUNK_SAMPLE_COUNT = 1 << 14;
+    private static final int MAX_LATENCY_MICROS = (1 << 28) - 1;
+    private static final List<RequestKind> KINDS = List.of(RequestKind.values());
+
+    private final List<LongArrayList> chunks = new ArrayList<>();
+
+    public void add(Sample sample) {
+        if (chunks.isEmpty() || chunks.getLast().size() == CHUNK_SAMPLE_COUNT * WORD_COUNT) {
+            chunks.add(new LongArrayList(CHUNK_SAMPLE_COUNT * WORD_COUNT));
+        }
+        LongArrayList chunk = chunks.getLast();
+        chunk.add(sample.intendedNanos());
+        chunk.add(sample.requestId());
+        chunk.add((long) Math.min(sample.latencyMicros(), MAX_LATENCY_MICROS) << 36
+                | encodeBits(sample.status(), 26, 10)
+                | encodeBits(sample.callCount(), 14, 12)
+                | encodeBits(sample.depth(), 8, 6)
+                | encodeBits(sample.epoch(), 4, 4)
+                | encodeBits(sample.kind().ordinal(), 0, 4));
+    }
+
+    /** Takes over the samples of {@code other}, which must not be used afterwards. */
+    public void merge(SampleLog other) {
+        chunks.addAll(other.chunks);
+    }
+
+    /** Returns the samples, in no particular order. The stream may be made parallel. */
+    public Stream<Sample> stream() {
+        return chunks.stream()
+                .flatMap(chunk -> IntStream.range(0, chunk.size() / WORD_COUNT).mapToObj(index -> decodeSample(chunk, index * WORD_COUNT)));
+    }
+
+    private static Sample decodeSample(LongArrayList chunk, int offset) {
+        long word = chunk.getLong(offset + 2);
+        return new Sample(
+                KINDS.get(decodeBits(word, 0, 4)),
+                chunk.getLong(offset),
+                decodeBits(word, 36, 28),
+                decodeBits(word, 26, 10),
+                chunk.getLong(offset + 1),
+                decodeBits(word, 4, 4),
+                decodeBits(word, 14, 12),
+                decodeBits(word, 8, 6));
+    }
+
+    private static long encodeBits(int value, int shift, int bitCount) {
+        return (long) Objects.checkIndex(value, 1 << bitCount) << shift;
+    }
+
+    private static int decodeBits(long word, int shift, int bitCount) {
+        return (int) (word >>> shift) & ((1 << bitCount) - 1);
+    }
+}
