@@ -19,13 +19,17 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The one thread that runs a node's state machines and its network I/O. Every method is thread-safe. */
 public final class NodeEventLoop implements Executor, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeEventLoop.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
@@ -39,10 +43,14 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
         loop = (SingleThreadEventLoop) group.next();
     }
 
-    /** Runs {@code task} on the loop, after the current task. */
+    /** Runs {@code task} on the loop, after the current task. Once the loop is closed, it is dropped as in a crash. */
     @Override
     public void execute(Runnable task) {
-        loop.execute(task);
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Dropped a task of a closed event loop", e);
+        }
     }
 
     /** Runs {@code task} once the current turn's I/O events and tasks are done, which is when to flush. */

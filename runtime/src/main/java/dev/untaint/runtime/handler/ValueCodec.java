@@ -29,40 +29,40 @@ final class ValueCodec {
     }
 
     /** Returns null for an absent value, and throws {@link HandlerFailedException} for one of another type. */
-    static <T> @Nullable T decode(ValueType<T> type, Value value, String fieldName) {
+    static <T> @Nullable T decode(ValueType<T> type, Value value, String name) {
         Object object =
                 switch (value) {
                     case Value.Absent _ -> null;
-                    case Value.Int(long number) -> decodeInteger(type, number, fieldName);
-                    case Value.Bytes(byte[] bytes) -> decodeBytes(type, bytes, fieldName);
+                    case Value.Int(long number) -> decodeInteger(type, number, name);
+                    case Value.Bytes(byte[] bytes) -> decodeBytes(type, bytes, name);
                 };
         return type.javaType().cast(object);
     }
 
-    private static Object decodeInteger(ValueType<?> type, long number, String fieldName) {
+    private static Object decodeInteger(ValueType<?> type, long number, String name) {
         return switch (type.encoding()) {
             case INT64 -> number;
             case UNTYPED -> new Int64(number);
-            case STRING, BYTES, JSON -> throw createMismatch(fieldName, type, "it holds an integer");
+            case STRING, BYTES, JSON -> throw createMismatch(name, type, "it holds an integer");
         };
     }
 
-    private static @Nullable Object decodeBytes(ValueType<?> type, byte[] bytes, String fieldName) {
+    private static @Nullable Object decodeBytes(ValueType<?> type, byte[] bytes, String name) {
         try {
             return switch (type.encoding()) {
-                case INT64 -> throw createMismatch(fieldName, type, "it holds a byte string");
+                case INT64 -> throw createMismatch(name, type, "it holds a byte string");
                 case STRING -> new String(bytes, StandardCharsets.UTF_8);
                 case BYTES -> bytes.clone();
                 case JSON -> JsonCodec.decode(bytes, type.javaType());
                 case UNTYPED -> new Bytes(bytes.clone());
             };
         } catch (JacksonException e) {
-            throw createMismatch(fieldName, type, e.getOriginalMessage());
+            throw createMismatch(name, type, e.getOriginalMessage());
         }
     }
 
-    private static HandlerFailedException createMismatch(String fieldName, ValueType<?> type, String reason) {
+    private static HandlerFailedException createMismatch(String name, ValueType<?> type, String reason) {
         return new HandlerFailedException(
-                "cannot read field '%s' as %s: %s".formatted(fieldName, type.javaType().getSimpleName(), reason));
+                "cannot read '%s' as %s: %s".formatted(name, type.javaType().getSimpleName(), reason));
     }
 }

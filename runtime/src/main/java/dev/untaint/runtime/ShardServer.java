@@ -1,0 +1,124 @@
+package dev.untaint.runtime;
+
+import dev.untaint.api.Application;
+import dev.untaint.api.Service;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.Settings;
+import dev.untaint.core.shard.Limits;
+import dev.untaint.core.shard.Shard;
+import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.runtime.handler.HandlerScheduler;
+import dev.untaint.runtime.handler.ServiceHost;
+import dev.untaint.runtime.http.HttpLimits;
+import dev.untaint.runtime.http.HttpServer;
+import dev.untaint.runtime.http.Ingress;
+import dev.untaint.runtime.store.RocksStore;
+import dev.untaint.transport.NodeEventLoop;
+import dev.untaint.transport.NodeHost;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running service shard: the {@link Shard} state machine with its handlers, store, transport and HTTP ingress, on
+ * one event loop. Thread-safe. A crash loses nothing, because the store only caches the log.
+ */
+public final class ShardServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardServer.class);
+    private static final int BACKGROUND_THREADS = 2;
+    private static final long DRAIN_TIMEOUT_SECONDS = 20;
+
+    private final NodeHost host;
+    private final ShardAdapter adapter;
+    private @Nullable HttpServer httpServer;
+    private @Nullable RocksStore store;
+    private boolean closed;
+
+    private ShardServer(Path clusterFile, ServiceNodeConfig node) {
+        host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
+        adapter = new ShardAdapter(node.service());
+    }
+
+    /**
+     * Starts the service node {@code nodeName} of {@code clusterFile}. It returns once the ports are bound; the shard
+     * answers when it has recovered, which {@link #isReady} and {@code GET /health/ready} report.
+     *
+     * @throws InvalidConfigException if the file is invalid, or the node or its service is unknown
+     * @throws UncheckedIOException if a port cannot be bound
+     */
+    public static ShardServer start(Path clusterFile, String nodeName, Application application) {
+        ClusterFile cluster = ClusterFile.read(clusterFile);
+        ServiceNodeConfig node = cluster.getServiceNode(nodeName);
+        Service service = application.services(cluster.applicationSettings()).stream()
+                .filter(candidate -> candidate.name().equals(node.service()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidConfigException(
+                        "application '%s' has no service '%s'".formatted(application.name(), node.service())));
+        ShardServer server = new ShardServer(clusterFile, node);
+        try {
+            server.open(cluster, node, service);
+            return server;
+        } catch (RuntimeException | Error e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Returns whether the shard has recovered and holds its lease. */
+    public synchronized boolean isReady() {
+        return !closed && host.getLoop().call(adapter::isReady);
+    }
+
+    /** Refuses new requests, finishes the running ones, releases the lease, and then frees every resource. */
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        CompletableFuture<Boolean> drained = new CompletableFuture<>();
+        host.getLoop().execute(() -> adapter.stop(() -> drained.complete(true)));
+        if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+            LOG.warn("The shard did not drain within {} s", DRAIN_TIMEOUT_SECONDS);
+        }
+        if (httpServer != null) {
+            httpServer.close();
+        }
+        host.close();
+        if (store != null) {
+            store.close();
+        }
+    }
+
+    /** The ports are bound first: they keep a second process of this node away from the store. */
+    private void open(ClusterFile cluster, ServiceNodeConfig node, Service service) {
+        Settings settings = cluster.settings();
+        NodeEventLoop loop = host.getLoop();
+        host.start(adapter);
+        HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
+        httpServer = new HttpServer(loop, node.getHttpAddress(), httpLimits, new Ingress(adapter));
+        RocksStore opened = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
+        store = opened;
+        ServiceHost code = new ServiceHost(service, loop, HandlerScheduler.create());
+        loop.run(() -> adapter.start(
+                new Shard(node.toShardInfo(), cluster.toTopology(), createOptions(settings), host.getEnvironment(), opened, code)));
+        LOG.info("Shard {} listens on {}", node.name(), node.httpUrl());
+    }
+
+    private static ShardOptions createOptions(Settings settings) {
+        Limits limits = new Limits(
+                settings.maxKeyBytes(),
+                settings.maxValueBytes(),
+                settings.maxRequestBodyBytes(),
+                settings.maxFieldsPerKey(),
+                settings.maxCallsPerRequest(),
+                settings.maxCallDepth());
+        ShardOptions defaults = ShardOptions.DEFAULTS;
+        return new ShardOptions(limits, settings.trackingEnabled(), defaults.cacheBytes(), defaults.timeoutMillis());
+    }
+}

@@ -1,0 +1,104 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.api.CallResult;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.HandlerRef;
+import dev.untaint.api.ParallelCalls;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.UntaintException;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.shard.CallOutput;
+import dev.untaint.core.shard.CallTarget;
+import dev.untaint.core.shard.StepResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Calls that leave together when a step ends. A sequential call is a group of one. Confined to its handler. */
+final class CallGroup implements ParallelCalls {
+    private final HandlerThread thread;
+    private List<CallTarget> targets = new ArrayList<>(1);
+    private List<PendingCall<?>> pendingCalls = new ArrayList<>(1);
+
+    CallGroup(HandlerThread thread) {
+        this.thread = thread;
+    }
+
+    static <O> O callOne(HandlerThread thread, HandlerRef<?, O> handler, String key, @Nullable Object input) {
+        StepResult call = new StepResult.Call(List.of(createTarget(handler, key, input)));
+        return decodeOutput(thread.suspend(call).getCallOutputs().getFirst(), handler);
+    }
+
+    @Override
+    public <I, O> CallResult<O> add(QueryRef<I, O> handler, String key, I input) {
+        return addCall(handler, key, input);
+    }
+
+    @Override
+    public <O> CallResult<O> add(QueryRef<Void, O> handler, String key) {
+        return addCall(handler, key, null);
+    }
+
+    @Override
+    public <I, O> CallResult<O> add(CommandRef<I, O> handler, String key, I input) {
+        return addCall(handler, key, input);
+    }
+
+    @Override
+    public void join() {
+        if (targets.isEmpty()) {
+            return;
+        }
+        List<CallOutput> outputs = thread.suspend(new StepResult.Call(targets)).getCallOutputs();
+        for (int index = 0; index < outputs.size(); index++) {
+            pendingCalls.get(index).output = outputs.get(index);
+        }
+        targets = new ArrayList<>();
+        pendingCalls = new ArrayList<>();
+        outputs.forEach(CallGroup::checkSuccess);
+    }
+
+    private <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
+        thread.getStep();
+        PendingCall<O> call = new PendingCall<>(handler);
+        targets.add(createTarget(handler, key, input));
+        pendingCalls.add(call);
+        return call;
+    }
+
+    private static CallTarget createTarget(HandlerRef<?, ?> handler, String key, @Nullable Object input) {
+        Objects.requireNonNull(key, "key must not be null");
+        return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, JsonCodec.encode(input));
+    }
+
+    private static void checkSuccess(CallOutput output) {
+        if (output.outcome() != Outcome.OK) {
+            throw new UntaintException(Outcomes.toErrorCode(output.outcome()), output.getMessage());
+        }
+    }
+
+    /** The output is null if the callee returned null, which the callers' API leaves to the two services. */
+    @SuppressWarnings("NullAway")
+    private static <O> O decodeOutput(CallOutput output, HandlerRef<?, O> handler) {
+        checkSuccess(output);
+        return JsonCodec.decode(output.body(), handler.outputType());
+    }
+
+    private static final class PendingCall<O> implements CallResult<O> {
+        private final HandlerRef<?, O> handler;
+        private @Nullable CallOutput output;
+
+        PendingCall(HandlerRef<?, O> handler) {
+            this.handler = handler;
+        }
+
+        @Override
+        public O get() {
+            if (output == null) {
+                throw new IllegalStateException("the call of '" + handler.name() + "' has no result before join()");
+            }
+            return decodeOutput(output, handler);
+        }
+    }
+}

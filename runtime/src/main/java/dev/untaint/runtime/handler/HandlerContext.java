@@ -1,0 +1,178 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.api.CommandContext;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.FieldValues;
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.Operation;
+import dev.untaint.api.ParallelCalls;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.api.UntaintException;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.Invocation;
+import dev.untaint.core.shard.StepContext;
+import dev.untaint.core.shard.StepException;
+import dev.untaint.core.shard.StepResult;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The typed context of one call, confined to its {@link HandlerThread}. Query handlers get the same class: the shard
+ * refuses their writes.
+ */
+final class HandlerContext implements CommandContext {
+    private final Service service;
+    private final Invocation invocation;
+    private final HandlerThread thread;
+    private @Nullable RandomGenerator random;
+
+    HandlerContext(Service service, Invocation invocation, HandlerThread thread) {
+        this.service = service;
+        this.invocation = invocation;
+        this.thread = thread;
+    }
+
+    @Override
+    public String key() {
+        return getInvocation().key();
+    }
+
+    @Override
+    public String principal() {
+        return getInvocation().request().principal();
+    }
+
+    @Override
+    public String requestId() {
+        return Ids.formatRequestId(getInvocation().request().id());
+    }
+
+    @Override
+    public Instant now() {
+        return Instant.ofEpochMilli(thread.getStep().getTimeMillis());
+    }
+
+    @Override
+    public RandomGenerator random() {
+        long seed = getInvocation().randomSeed();
+        if (random == null) {
+            random = new SplittableRandom(seed);
+        }
+        return random;
+    }
+
+    @Override
+    public <T> @Nullable T get(Field<T> field) {
+        return ValueCodec.decode(field.type(), evaluateOp(step -> step.get(field.name())), field.name());
+    }
+
+    @Override
+    public FieldValues getAll() {
+        return new FieldSnapshot(evaluateOp(StepContext::getAll));
+    }
+
+    @Override
+    public boolean atLeast(Field<Long> field, long threshold) {
+        return evaluateOp(step -> step.atLeast(field.name(), threshold));
+    }
+
+    @Override
+    public <T> void set(Field<T> field, T value) {
+        runOp(step -> step.put(field.name(), ValueCodec.encode(field.type(), value)));
+    }
+
+    @Override
+    public void delete(Field<?> field) {
+        runOp(step -> step.put(field.name(), Value.ABSENT));
+    }
+
+    @Override
+    public void add(Field<Long> field, long delta) {
+        runOp(step -> step.add(field.name(), delta));
+    }
+
+    @Override
+    public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
+        runOp(step -> step.apply(field.name(), operation.name(), ValueCodec.encode(operation.argumentType(), argument)));
+    }
+
+    @Override
+    public <I> String send(CommandRef<I, ?> handler, String key, I input, Duration delay) {
+        byte[] json = JsonCodec.encode(input);
+        return Ids.formatRequestId(evaluateOp(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
+    }
+
+    @Override
+    public <P> String emit(EffectType<P> type, P payload, Duration delay) {
+        if (!service.effects().containsKey(type.name())) {
+            throw new HandlerFailedException("service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
+        }
+        byte[] json = JsonCodec.encode(payload);
+        return Ids.formatEffectId(evaluateOp(step -> step.emit(type.name(), json, toMillis(delay))));
+    }
+
+    @Override
+    public <I, O> O call(QueryRef<I, O> handler, String key, I input) {
+        return CallGroup.callOne(thread, handler, key, input);
+    }
+
+    @Override
+    public <O> O call(QueryRef<Void, O> handler, String key) {
+        return CallGroup.callOne(thread, handler, key, null);
+    }
+
+    @Override
+    public <I, O> O call(CommandRef<I, O> handler, String key, I input) {
+        return CallGroup.callOne(thread, handler, key, input);
+    }
+
+    @Override
+    public ParallelCalls parallel() {
+        thread.getStep();
+        return new CallGroup(thread);
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        thread.suspend(new StepResult.Sleep(toMillis(duration)));
+    }
+
+    private Invocation getInvocation() {
+        thread.getStep();
+        return invocation;
+    }
+
+    private void runOp(Consumer<StepContext> op) {
+        evaluateOp(step -> {
+            op.accept(step);
+            return step;
+        });
+    }
+
+    private <T> T evaluateOp(Function<StepContext, T> op) {
+        StepContext step = thread.getStep();
+        while (step.needsConfirmations()) {
+            step = thread.suspend(new StepResult.AwaitConfirmations());
+        }
+        try {
+            return op.apply(step);
+        } catch (StepException e) {
+            throw new UntaintException(Outcomes.toErrorCode(e.getOutcome()), String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Saturates instead of overflowing, so that the shard reports its limit. */
+    private static long toMillis(Duration duration) {
+        return TimeUnit.MILLISECONDS.convert(duration);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.untaint.runtime.handler;
+
+/** Decides where the virtual threads of handlers run. Both methods are called on the event loop. */
+public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultScheduler {
+    /**
+     * Returns a scheduler that runs steps on the event loop itself if the JVM was started with {@code --add-opens
+     * java.base/java.lang=ALL-UNNAMED}, and otherwise the JDK's. See journal/handler-scheduling.md for the difference.
+     */
+    static HandlerScheduler create() {
+        boolean opened = Thread.class.getModule().isOpen("java.lang", HandlerScheduler.class.getModule());
+        return opened ? new EventLoopScheduler() : new DefaultScheduler();
+    }
+
+    /** Returns an unstarted virtual thread. */
+    Thread createThread(Runnable task);
+
+    /** Runs {@code wakeUp}, which starts or unparks one thread of this scheduler. The thread may run before this returns. */
+    void dispatch(Runnable wakeUp);
+}

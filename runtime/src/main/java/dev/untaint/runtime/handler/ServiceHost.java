@@ -1,0 +1,84 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.api.EffectDefinition;
+import dev.untaint.api.HandlerDefinition;
+import dev.untaint.api.HandlerOption;
+import dev.untaint.api.Operation;
+import dev.untaint.api.Service;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.Execution;
+import dev.untaint.core.shard.HandlerInfo;
+import dev.untaint.core.shard.Invocation;
+import dev.untaint.core.shard.ServiceCode;
+import dev.untaint.transport.NodeEventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a {@link Service} to its shard. {@link ServiceCode} says which thread calls what. */
+public final class ServiceHost implements ServiceCode {
+    private final Service service;
+    private final NodeEventLoop loop;
+    private final HandlerScheduler scheduler;
+    private final EffectRunner effects;
+    private final HandlerInvoker invoker = new HandlerInvoker();
+    private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
+
+    public ServiceHost(Service service, NodeEventLoop loop, HandlerScheduler scheduler) {
+        this.service = service;
+        this.loop = loop;
+        this.scheduler = scheduler;
+        this.effects = new EffectRunner(service, loop);
+        service.handlers().forEach((name, definition) -> {
+            JsonCodec.prepare(definition.ref().inputType());
+            boolean exposed = definition.options().contains(HandlerOption.PUBLIC);
+            handlerInfos.put(name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed));
+        });
+    }
+
+    @Override
+    public @Nullable HandlerInfo findHandler(String name) {
+        return handlerInfos.get(name);
+    }
+
+    @Override
+    public Execution createExecution(Invocation invocation) {
+        HandlerDefinition<?, ?> definition = Objects.requireNonNull(service.handlers().get(invocation.handler()));
+        return new HandlerThread(
+                scheduler, loop, thread -> invoker.invoke(definition, invocation, new HandlerContext(service, invocation, thread)));
+    }
+
+    @Override
+    public boolean hasOperation(String name) {
+        return service.operations().containsKey(name);
+    }
+
+    @Override
+    public Value applyOperation(String name, Value current, Value argument) {
+        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument);
+    }
+
+    @Override
+    public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        effects.execute(effectId, type, payload, onCompletion);
+    }
+
+    @Override
+    public boolean hasCompensator(String type) {
+        EffectDefinition<?> definition = service.effects().get(type);
+        return definition != null && definition.compensator() != null;
+    }
+
+    @Override
+    public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        effects.compensate(effectId, type, payload, onCompletion);
+    }
+
+    private static <T, A> Value evaluate(Operation<T, A> operation, Value current, Value argument) {
+        T before = ValueCodec.decode(operation.valueType(), current, operation.name());
+        A decoded = ValueCodec.decode(operation.argumentType(), argument, operation.name());
+        return ValueCodec.encode(operation.valueType(), operation.body().apply(before, Objects.requireNonNull(decoded)));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.untaint.runtime.store;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB's settings for a process that shares its machine with many others: about 50 MiB and two threads. */
+final class DatabaseOptions implements AutoCloseable {
+    private static final long BLOCK_CACHE_BYTES = 16 << 20;
+    private static final long MEMTABLE_BYTES = 16 << 20;
+    private static final long INFO_LOG_BYTES = 1 << 20;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES, 0);
+    private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+
+    /** The log is the write-ahead log. One column family flushes in order, so a crash loses a suffix of the writes. */
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+    private final Options options = new Options()
+            .setCreateIfMissing(true)
+            .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxBackgroundJobs(2)
+            .setMaxFileOpeningThreads(1)
+            .setAllowFAllocate(false)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(INFO_LOG_BYTES)
+            .setKeepLogFileNum(2);
+
+    Options getOptions() {
+        return options;
+    }
+
+    WriteOptions getWriteOptions() {
+        return writeOptions;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        writeOptions.close();
+        filter.close();
+        cache.close();
+    }
+}

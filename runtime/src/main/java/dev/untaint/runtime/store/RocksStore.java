@@ -1,0 +1,225 @@
+package dev.untaint.runtime.store;
+
+import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.Store;
+import dev.untaint.core.store.StoreLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Store} in a directory, with RocksDB's block checksums. Thread-safe.
+ *
+ * <p>Every write also saves the applied position and an identity: the format version, the cluster and the shard. A
+ * directory that cannot be opened, or has another identity, is deleted, since the log can rebuild it. The database is
+ * created by the first write, so a shard also starts on a full disk.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+    private static final byte[] METADATA_KEY = {0};
+    private static final byte[] FIRST_DATA_KEY = {1};
+
+    private final Path directory;
+    private final byte[] identity;
+    private final DatabaseOptions options = new DatabaseOptions();
+
+    /** Held exclusively to replace the database, whose native memory must not be freed under a reader. */
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    private volatile @Nullable RocksDB database;
+    private boolean closed;
+
+    /** Opens {@code directory}, which no other process may be using. */
+    public RocksStore(Path directory, String clusterId, int shardId) {
+        this.directory = directory;
+        this.identity = (StoreLayout.FORMAT_VERSION + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8);
+        if (Files.exists(directory)) {
+            openExisting();
+        }
+    }
+
+    @Override
+    public long getAppliedPosition() {
+        byte[] metadata = get(METADATA_KEY);
+        return metadata == null ? 0 : ByteBuffer.wrap(metadata).getLong();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return access(current -> current == null ? null : current.get(key));
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+        access(current -> {
+            if (current != null) {
+                scanDatabase(current, prefix, visitor);
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public void write(List<Mutation> mutations, long appliedPosition) {
+        access(current -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                for (Mutation mutation : mutations) {
+                    if (mutation.value() == null) {
+                        batch.delete(mutation.key());
+                    } else {
+                        batch.put(mutation.key(), mutation.value());
+                    }
+                }
+                batch.put(METADATA_KEY, ByteBuffer.allocate(Long.BYTES + identity.length).putLong(appliedPosition).put(identity).array());
+                (current == null ? createDatabase() : current).write(options.getWriteOptions(), batch);
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public void wipe() {
+        lock.writeLock().lock();
+        try {
+            if (!closed) {
+                closeDatabase();
+                deleteDirectory();
+            }
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    /** Saves the memtable, so that the next start has less to fetch. */
+    @Override
+    public void close() {
+        lock.writeLock().lock();
+        try {
+            closed = true;
+            closeDatabase();
+            options.close();
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    private void openExisting() {
+        try {
+            database = RocksDB.open(options.getOptions(), directory.toString());
+            byte[] metadata = get(METADATA_KEY);
+            if (metadata != null
+                    && metadata.length >= Long.BYTES
+                    && Arrays.equals(metadata, Long.BYTES, metadata.length, identity, 0, identity.length)) {
+                return;
+            }
+            LOG.info("Discarding {}: it is empty, or of another format version, cluster or shard", directory);
+        } catch (RocksDBException | CorruptStoreException e) {
+            LOG.warn("Discarding {}: {}", directory, e.getMessage());
+        }
+        wipe();
+    }
+
+    /** Only the one writer calls this. It starts by deleting whatever a failed wipe or creation left. */
+    private RocksDB createDatabase() throws RocksDBException {
+        deleteDirectory();
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create " + directory, e);
+        }
+        RocksDB created = RocksDB.open(options.getOptions(), directory.toString());
+        database = created;
+        return created;
+    }
+
+    private void closeDatabase() {
+        RocksDB current = database;
+        database = null;
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    private void deleteDirectory() {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + directory, e);
+        }
+    }
+
+    private <T extends @Nullable Object> T access(DatabaseAction<T> action) {
+        lock.readLock().lock();
+        try {
+            if (closed) {
+                throw new IllegalStateException("the store in " + directory + " is closed");
+            }
+            return action.run(database);
+        } catch (RocksDBException e) {
+            // RocksDB resumes by itself once there is space. After any other error only a rebuild is sure to help.
+            String message = "the store in " + directory + " failed: " + e.getMessage();
+            boolean diskFull = e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
+            throw diskFull ? new UncheckedIOException(message, new IOException(e)) : new CorruptStoreException(message, e);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    /** The upper bound keeps the iterator from walking over the tombstones of later keys. */
+    private static void scanDatabase(RocksDB database, byte[] prefix, BiPredicate<byte[], byte[]> visitor)
+            throws RocksDBException {
+        byte[] end = findPrefixEnd(prefix);
+        try (Slice bound = end == null ? null : new Slice(end);
+                ReadOptions readOptions = bound == null ? new ReadOptions() : new ReadOptions().setIterateUpperBound(bound);
+                RocksIterator entries = database.newIterator(readOptions)) {
+            entries.seek(prefix.length == 0 ? FIRST_DATA_KEY : prefix);
+            while (entries.isValid() && visitor.test(entries.key(), entries.value())) {
+                entries.next();
+            }
+            entries.status();
+        }
+    }
+
+    /** Returns the least key after all those that start with {@code prefix}, or null if there is none. */
+    private static byte @Nullable [] findPrefixEnd(byte[] prefix) {
+        for (int index = prefix.length - 1; index >= 0; index--) {
+            if (prefix[index] != (byte) 0xFF) {
+                byte[] end = Arrays.copyOf(prefix, index + 1);
+                end[index]++;
+                return end;
+            }
+        }
+        return null;
+    }
+
+    private interface DatabaseAction<T extends @Nullable Object> {
+        /** {@code database} is null while the store is empty. */
+        T run(@Nullable RocksDB database) throws RocksDBException;
+    }
+}
