@@ -3,4 +3,7 @@ package dev.untaint.api;
 import org.jspecify.annotations.Nullable;
 
 /** An effect type as registered with a {@link Service}. Without a compensator its effects are irreversible. */
-public record EffectDefinition<P>(EffectType<P> type, EffectHandler<P> handler, @Nullable Compensator<P> compensator) {}
+public record EffectDefinition<P>(
+        EffectType<P> type,
+        EffectHandler<P> handler,
+        @Nullable Compensator<P> compensator) {}

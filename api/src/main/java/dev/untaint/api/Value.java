@@ -21,7 +21,6 @@ public sealed interface Value {
     record Int64(long value) implements Value {}
 
     /** A byte string, compared by content. The array is not copied, so it must not be modified afterwards. */
-    @SuppressWarnings("ArrayRecordComponent")
     record Bytes(byte[] value) implements Value {
         /** Decodes the bytes as UTF-8. */
         public String asString() {

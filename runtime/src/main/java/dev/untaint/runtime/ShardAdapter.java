@@ -42,13 +42,15 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     @Override
     public void submit(CallRequest request, Consumer<CallResponse> respond) {
         if (!request.service().equals(service)) {
-            throw new InvalidRequestException("unknown service '%s': this shard serves '%s'".formatted(request.service(), service));
+            throw new InvalidRequestException(
+                    "unknown service '%s': this shard serves '%s'".formatted(request.service(), service));
         }
         if (shard == null) {
             throw new UntaintException(ErrorCode.UNAVAILABLE, "the shard is starting");
         }
         shard.submit(
-                new IngressRequest(request.key(), request.handler(), request.principal(), request.traceId(), request.body()),
+                new IngressRequest(
+                        request.key(), request.handler(), request.principal(), request.traceId(), request.body()),
                 response -> respond.accept(toCallResponse(response)));
     }
 
@@ -79,6 +81,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private static CallResponse toCallResponse(IngressResponse response) {
         Outcome outcome = response.output().outcome();
         ErrorCode error = outcome == Outcome.OK ? null : Outcomes.toErrorCode(outcome);
-        return new CallResponse(error, response.output().body(), response.requestId(), response.epoch(), response.underRepair());
+        return new CallResponse(
+                error, response.output().body(), response.requestId(), response.epoch(), response.underRepair());
     }
 }

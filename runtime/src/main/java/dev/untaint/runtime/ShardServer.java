@@ -83,7 +83,8 @@ public final class ShardServer implements AutoCloseable {
         closed = true;
         CompletableFuture<Boolean> drained = new CompletableFuture<>();
         host.getLoop().execute(() -> adapter.stop(() -> drained.complete(true)));
-        if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+        if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
             LOG.warn("The shard did not drain within {} s", DRAIN_TIMEOUT_SECONDS);
         }
         if (httpServer != null) {
@@ -105,8 +106,13 @@ public final class ShardServer implements AutoCloseable {
         RocksStore opened = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
         store = opened;
         ServiceHost code = new ServiceHost(service, loop, HandlerScheduler.create());
-        loop.run(() -> adapter.start(
-                new Shard(node.toShardInfo(), cluster.toTopology(), createOptions(settings), host.getEnvironment(), opened, code)));
+        loop.run(() -> adapter.start(new Shard(
+                node.toShardInfo(),
+                cluster.toTopology(),
+                createOptions(settings),
+                host.getEnvironment(),
+                opened,
+                code)));
         LOG.info("Shard {} listens on {}", node.name(), node.httpUrl());
     }
 

@@ -46,7 +46,8 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     /** Returns the peer's handshake, or null before the connection has opened. */
-    @Nullable Handshake getRemoteHandshake() {
+    @Nullable
+    Handshake getRemoteHandshake() {
         return remoteHandshake;
     }
 
@@ -119,7 +120,9 @@ final class Connection extends ByteToMessageDecoder {
         }
         while (state != State.CLOSED && in.readableBytes() >= FrameType.HEADER_BYTES) {
             int payloadBytes = in.getInt(in.readerIndex());
-            int limit = state == State.HANDSHAKING ? Handshake.MAX_BYTES : transport.getOptions().maxMessageBytes();
+            int limit = state == State.HANDSHAKING
+                    ? Handshake.MAX_BYTES
+                    : transport.getOptions().maxMessageBytes();
             if (payloadBytes < 0 || payloadBytes > limit) {
                 throw new ProtocolViolationException("frame length " + payloadBytes + " is outside 0.." + limit);
             }
@@ -192,7 +195,8 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void writeControlFrame(FrameType type) {
-        channel.writeAndFlush(type.writeHeader(channel.alloc().ioBuffer(FrameType.HEADER_BYTES), 0), channel.voidPromise());
+        channel.writeAndFlush(
+                type.writeHeader(channel.alloc().ioBuffer(FrameType.HEADER_BYTES), 0), channel.voidPromise());
     }
 
     private enum State {

@@ -29,7 +29,6 @@ enum FrameType {
         return ALL.get(typeByte);
     }
 
-    @SuppressWarnings("EnumOrdinal")
     ByteBuf writeHeader(ByteBuf out, int payloadBytes) {
         return out.writeInt(payloadBytes).writeByte(ordinal());
     }

@@ -93,7 +93,10 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
                 .awaitUninterruptibly();
         if (!bind.isSuccess()) {
             String message = "cannot listen on %s:%d: %s"
-                    .formatted(address.getHostString(), address.getPort(), bind.cause().getMessage());
+                    .formatted(
+                            address.getHostString(),
+                            address.getPort(),
+                            bind.cause().getMessage());
             throw new UncheckedIOException(message, new IOException(bind.cause()));
         }
         return bind.channel();

@@ -24,7 +24,8 @@ public final class NodeHost implements AutoCloseable {
 
     /** Creates the host of {@code node}, which follows changes of addresses in {@code clusterFile}. */
     public NodeHost(Path clusterFile, NodeConfig node, int backgroundParallelism) {
-        TransportOptions options = NodeIds.isLogNode(node.getNodeId()) ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
+        TransportOptions options =
+                NodeIds.isLogNode(node.getNodeId()) ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
         watcher = ClusterFileWatcher.start(clusterFile, changed -> {});
         loop = new NodeEventLoop(node.name());
         background = new BackgroundPool(loop, backgroundParallelism);

@@ -2,8 +2,8 @@ package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.Network;
-import dev.untaint.core.message.Message;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.message.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

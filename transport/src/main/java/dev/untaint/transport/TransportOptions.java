@@ -11,7 +11,11 @@ package dev.untaint.transport;
  * @param idleTimeoutMillis a connection without messages for this long is closed, without loss
  */
 public record TransportOptions(
-        int maxConnections, int maxMessageBytes, int maxBufferedBytes, int silenceTimeoutMillis, int idleTimeoutMillis) {
+        int maxConnections,
+        int maxMessageBytes,
+        int maxBufferedBytes,
+        int silenceTimeoutMillis,
+        int idleTimeoutMillis) {
     /** For a service shard, which talks to one log group and to the shards that it calls. */
     public static final TransportOptions SHARD = new TransportOptions(1_024, 64 << 20, 64 << 20, 4_000, 120_000);
 

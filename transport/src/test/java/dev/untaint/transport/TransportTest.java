@@ -161,7 +161,8 @@ class TransportTest {
             byte[] payload = new byte[random.nextInt(64)];
             random.nextBytes(payload);
             try (Socket socket = new Socket(LOOPBACK, cluster.getNode(1).port())) {
-                ByteBuf input = round % 2 == 0 ? Unpooled.buffer() : new Handshake("cluster-a", 2, 1, round, 1).toFrame();
+                ByteBuf input =
+                        round % 2 == 0 ? Unpooled.buffer() : new Handshake("cluster-a", 2, 1, round, 1).toFrame();
                 input.writeInt(payload.length).writeByte(random.nextInt(6)).writeBytes(payload);
                 input.writeInt(Integer.MAX_VALUE).writeByte(1);
                 socket.setSoTimeout(10_000);
@@ -195,7 +196,16 @@ class TransportTest {
             Path directory = Path.of("/unused/s-" + id);
             URI url = URI.create("http://127.0.0.1:" + ports[NODE_COUNT + id]);
             nodes.add(new ServiceNodeConfig(
-                    "s-" + id, "s", id, id, 0, "127.0.0.1", ports[id], url, directory, directory.resolveSibling(id + ".pid")));
+                    "s-" + id,
+                    "s",
+                    id,
+                    id,
+                    0,
+                    "127.0.0.1",
+                    ports[id],
+                    url,
+                    directory,
+                    directory.resolveSibling(id + ".pid")));
         }
         // The log nodes only make the file valid: nothing binds or connects to their ports.
         for (int replica = 0; replica < 3; replica++) {
@@ -203,7 +213,16 @@ class TransportTest {
             Path directory = Path.of("/unused/log-" + replica);
             URI url = URI.create("http://127.0.0.1:" + (port + 1));
             nodes.add(new LogNodeConfig(
-                    "log-0-" + replica, 0, replica, "127.0.0.1", port, url, port + 2, port + 4, directory, directory.resolveSibling(port + ".pid")));
+                    "log-0-" + replica,
+                    0,
+                    replica,
+                    "127.0.0.1",
+                    port,
+                    url,
+                    port + 2,
+                    port + 4,
+                    directory,
+                    directory.resolveSibling(port + ".pid")));
         }
         return new ClusterFile(clusterId, "test", Map.of(), Settings.DEFAULTS, Path.of("/unused/token"), nodes);
     }

@@ -69,7 +69,8 @@ final class CallGroup implements ParallelCalls {
 
     private static CallTarget createTarget(HandlerRef<?, ?> handler, String key, @Nullable Object input) {
         Objects.requireNonNull(key, "key must not be null");
-        return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, JsonCodec.encode(input));
+        return new CallTarget(
+                handler.service(), key, handler.name(), handler instanceof QueryRef, JsonCodec.encode(input));
     }
 
     private static void checkSuccess(CallOutput output) {

@@ -4,7 +4,8 @@ import java.util.concurrent.ThreadFactory;
 
 /** Runs handlers on the JDK's carrier threads, which costs two thread hand-offs per step. */
 final class DefaultScheduler implements HandlerScheduler {
-    private final ThreadFactory threads = Thread.ofVirtual().inheritInheritableThreadLocals(false).factory();
+    private final ThreadFactory threads =
+            Thread.ofVirtual().inheritInheritableThreadLocals(false).factory();
 
     @Override
     public Thread createThread(Runnable task) {

@@ -36,7 +36,8 @@ final class EffectRunner {
 
     private void startAttempt(long effectId, String type, Consumer<Boolean> onCompletion, EffectAction action) {
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-        Thread thread = Thread.startVirtualThread(() -> outcome.complete(runAttempt(Ids.formatEffectId(effectId), type, action)));
+        Thread thread = Thread.startVirtualThread(
+                () -> outcome.complete(runAttempt(Ids.formatEffectId(effectId), type, action)));
         Future<?> timeout = loop.schedule(ATTEMPT_TIMEOUT_MILLIS, thread::interrupt);
         var _ = outcome.thenAccept(succeeded -> loop.execute(() -> {
             timeout.cancel(false);
@@ -46,7 +47,9 @@ final class EffectRunner {
 
     private boolean runAttempt(String effectId, String type, EffectAction action) {
         try {
-            action.run(Objects.requireNonNull(service.effects().get(type), "the service has no such effect type"), effectId);
+            action.run(
+                    Objects.requireNonNull(service.effects().get(type), "the service has no such effect type"),
+                    effectId);
             return true;
         } catch (Exception | Error e) {
             failures.record("An attempt for effect " + effectId + " of type '" + type + "' failed", e);
@@ -64,7 +67,8 @@ final class EffectRunner {
         definition.handler().execute(effectId, decodePayload(definition, payload));
     }
 
-    private static <P> void compensate(EffectDefinition<P> definition, String effectId, byte[] payload) throws Exception {
+    private static <P> void compensate(EffectDefinition<P> definition, String effectId, byte[] payload)
+            throws Exception {
         Objects.requireNonNull(definition.compensator(), "the effect type has no compensator")
                 .compensate(effectId, decodePayload(definition, payload));
     }

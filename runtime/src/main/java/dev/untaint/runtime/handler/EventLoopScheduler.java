@@ -54,9 +54,12 @@ final class EventLoopScheduler implements HandlerScheduler {
         try {
             Constructor<?> constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
             constructor.setAccessible(true);
-            return ((Thread.Builder) constructor.newInstance(scheduler)).inheritInheritableThreadLocals(false).factory();
+            return ((Thread.Builder) constructor.newInstance(scheduler))
+                    .inheritInheritableThreadLocals(false)
+                    .factory();
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this JDK has no custom virtual thread scheduler; omit --add-opens for java.lang", e);
+            throw new IllegalStateException(
+                    "this JDK has no custom virtual thread scheduler; omit --add-opens for java.lang", e);
         }
     }
 }

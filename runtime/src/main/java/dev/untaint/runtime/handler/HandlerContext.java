@@ -103,19 +103,22 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
-        runOp(step -> step.apply(field.name(), operation.name(), ValueCodec.encode(operation.argumentType(), argument)));
+        runOp(step ->
+                step.apply(field.name(), operation.name(), ValueCodec.encode(operation.argumentType(), argument)));
     }
 
     @Override
     public <I> String send(CommandRef<I, ?> handler, String key, I input, Duration delay) {
         byte[] json = JsonCodec.encode(input);
-        return Ids.formatRequestId(evaluateOp(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
+        return Ids.formatRequestId(
+                evaluateOp(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
     }
 
     @Override
     public <P> String emit(EffectType<P> type, P payload, Duration delay) {
         if (!service.effects().containsKey(type.name())) {
-            throw new HandlerFailedException("service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
+            throw new HandlerFailedException(
+                    "service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
         }
         byte[] json = JsonCodec.encode(payload);
         return Ids.formatEffectId(evaluateOp(step -> step.emit(type.name(), json, toMillis(delay))));

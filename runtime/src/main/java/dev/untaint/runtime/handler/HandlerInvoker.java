@@ -28,13 +28,17 @@ final class HandlerInvoker {
         } catch (Exception | Error e) {
             // The exception's own message may hold data that the client must not see.
             String description = "handler '%s' of service '%s' threw %s"
-                    .formatted(invocation.handler(), definition.ref().service(), e.getClass().getName());
+                    .formatted(
+                            invocation.handler(),
+                            definition.ref().service(),
+                            e.getClass().getName());
             failures.record(description, e);
             return createFailure(ErrorCode.HANDLER_FAILED, description);
         }
     }
 
-    private static <I, O> @Nullable O runHandler(HandlerDefinition<I, O> definition, byte[] json, CommandContext context) {
+    private static <I, O> @Nullable O runHandler(
+            HandlerDefinition<I, O> definition, byte[] json, CommandContext context) {
         I input = decodeInput(json, definition.ref().inputType());
         return switch (definition) {
             case HandlerDefinition.Query<I, O> query -> query.handler().handle(context, input);
@@ -55,11 +59,13 @@ final class HandlerInvoker {
             String pointer = e.getPath().stream()
                     .map(member -> "/" + Objects.requireNonNullElse(member.getPropertyName(), member.getIndex()))
                     .collect(Collectors.joining());
-            throw new InvalidRequestException("invalid input" + (pointer.isEmpty() ? "" : " at " + pointer) + ": " + e.getOriginalMessage());
+            throw new InvalidRequestException(
+                    "invalid input" + (pointer.isEmpty() ? "" : " at " + pointer) + ": " + e.getOriginalMessage());
         }
     }
 
     private static StepResult createFailure(ErrorCode code, String message) {
-        return new StepResult.Fail(Outcomes.toOutcome(code), message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+        return new StepResult.Fail(
+                Outcomes.toOutcome(code), message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
     }
 }

@@ -52,7 +52,8 @@ final class HandlerThread implements Execution {
     StepContext getStep() {
         StepContext current = step;
         if (Thread.currentThread() != thread) {
-            throw new IllegalStateException("a context was used outside its call: it belongs to its handler's thread, until the handler returns");
+            throw new IllegalStateException(
+                    "a context was used outside its call: it belongs to its handler's thread, until the handler returns");
         }
         if (aborted || current == null) {
             throw new CallAbortedError();

@@ -45,9 +45,12 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public Execution createExecution(Invocation invocation) {
-        HandlerDefinition<?, ?> definition = Objects.requireNonNull(service.handlers().get(invocation.handler()));
+        HandlerDefinition<?, ?> definition =
+                Objects.requireNonNull(service.handlers().get(invocation.handler()));
         return new HandlerThread(
-                scheduler, loop, thread -> invoker.invoke(definition, invocation, new HandlerContext(service, invocation, thread)));
+                scheduler,
+                loop,
+                thread -> invoker.invoke(definition, invocation, new HandlerContext(service, invocation, thread)));
     }
 
     @Override
@@ -79,6 +82,7 @@ public final class ServiceHost implements ServiceCode {
     private static <T, A> Value evaluate(Operation<T, A> operation, Value current, Value argument) {
         T before = ValueCodec.decode(operation.valueType(), current, operation.name());
         A decoded = ValueCodec.decode(operation.argumentType(), argument, operation.name());
-        return ValueCodec.encode(operation.valueType(), operation.body().apply(before, Objects.requireNonNull(decoded)));
+        return ValueCodec.encode(
+                operation.valueType(), operation.body().apply(before, Objects.requireNonNull(decoded)));
     }
 }

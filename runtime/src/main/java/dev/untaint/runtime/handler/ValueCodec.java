@@ -30,12 +30,11 @@ final class ValueCodec {
 
     /** Returns null for an absent value, and throws {@link HandlerFailedException} for one of another type. */
     static <T> @Nullable T decode(ValueType<T> type, Value value, String name) {
-        Object object =
-                switch (value) {
-                    case Value.Absent _ -> null;
-                    case Value.Int(long number) -> decodeInteger(type, number, name);
-                    case Value.Bytes(byte[] bytes) -> decodeBytes(type, bytes, name);
-                };
+        Object object = switch (value) {
+            case Value.Absent _ -> null;
+            case Value.Int(long number) -> decodeInteger(type, number, name);
+            case Value.Bytes(byte[] bytes) -> decodeBytes(type, bytes, name);
+        };
         return type.javaType().cast(object);
     }
 

@@ -14,7 +14,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. */
-@SuppressWarnings("ArrayRecordComponent")
 public record CallRequest(String service, String key, String handler, String principal, TraceId traceId, byte[] body) {
     static final String PATH_PREFIX = "/v1/";
     static final String PATH_TEMPLATE = PATH_PREFIX + "{service}/{key}/{handler}";
@@ -48,7 +47,8 @@ public record CallRequest(String service, String key, String handler, String pri
             throw new InvalidRequestException("the Untaint-Principal header is repeated");
         }
         if (principal.length() > MAX_PRINCIPAL_BYTES) {
-            throw new InvalidRequestException("Untaint-Principal exceeds its limit of " + MAX_PRINCIPAL_BYTES + " bytes");
+            throw new InvalidRequestException(
+                    "Untaint-Principal exceeds its limit of " + MAX_PRINCIPAL_BYTES + " bytes");
         }
         return isAscii(principal)
                 ? principal
@@ -63,7 +63,8 @@ public record CallRequest(String service, String key, String handler, String pri
                 || traceparent.charAt(TRACE_ID_END) != '-') {
             return TraceId.NONE;
         }
-        return Objects.requireNonNullElse(TraceId.parse(traceparent.substring(TRACE_ID_START, TRACE_ID_END)), TraceId.NONE);
+        return Objects.requireNonNullElse(
+                TraceId.parse(traceparent.substring(TRACE_ID_START, TRACE_ID_END)), TraceId.NONE);
     }
 
     /** The library decoders replace invalid UTF-8, which would map distinct keys to one. */

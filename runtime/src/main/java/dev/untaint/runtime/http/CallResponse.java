@@ -11,5 +11,4 @@ import org.jspecify.annotations.Nullable;
  * @param payload the JSON output, or the error message in UTF-8
  * @param requestId {@link Ids#NONE} if the request was not admitted
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record CallResponse(@Nullable ErrorCode error, byte[] payload, long requestId, int epoch, boolean underRepair) {}

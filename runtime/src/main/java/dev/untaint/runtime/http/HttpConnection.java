@@ -59,9 +59,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 beginRequest(head);
             }
             Exchange exchange = receiving;
-            if (exchange != null && message instanceof HttpObject part && part.decoderResult().isFailure()) {
+            if (exchange != null
+                    && message instanceof HttpObject part
+                    && part.decoderResult().isFailure()) {
                 exchange.closeAfterResponse();
-                exchange.reject(ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + part.decoderResult().cause().getMessage());
+                exchange.reject(
+                        ErrorCode.INVALID_REQUEST,
+                        "malformed HTTP request: "
+                                + part.decoderResult().cause().getMessage());
             } else if (exchange != null && message instanceof HttpContent content) {
                 exchange.receive(content);
             }
@@ -133,7 +138,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     ? first.response.replace(Unpooled.EMPTY_BUFFER)
                     : first.response;
             if (first.isLast || !first.head.protocolVersion().isKeepAliveDefault()) {
-                HttpUtil.setKeepAlive(response.headers(), first.isLast ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, !first.isLast);
+                HttpUtil.setKeepAlive(
+                        response.headers(), first.isLast ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, !first.isLast);
             }
             if (first.isLast) {
                 channel.write(response).addListener(ChannelFutureListener.CLOSE);
@@ -192,7 +198,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 return;
             }
             if (!server.tryReserveBodyBytes(chunkBytes)) {
-                reject(ErrorCode.OVERLOADED, "the shard holds its limit of " + server.getLimits().maxTotalBodyBytes() + " bytes of request bodies");
+                reject(
+                        ErrorCode.OVERLOADED,
+                        "the shard holds its limit of " + server.getLimits().maxTotalBodyBytes()
+                                + " bytes of request bodies");
                 return;
             }
             // The array grows with what has arrived, so a declared length alone allocates nothing.
@@ -204,12 +213,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             bodyBytes += chunkBytes;
             if (content instanceof LastHttpContent) {
                 receiving = null;
-                server.getHandler().handle(head, body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes), this);
+                server.getHandler()
+                        .handle(head, body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes), this);
             }
         }
 
         void rejectAsTooLarge() {
-            reject(ErrorCode.INVALID_REQUEST, "the request body exceeds max_request_body_bytes (" + server.getLimits().maxBodyBytes() + ")");
+            reject(
+                    ErrorCode.INVALID_REQUEST,
+                    "the request body exceeds max_request_body_bytes ("
+                            + server.getLimits().maxBodyBytes() + ")");
         }
 
         void reject(ErrorCode code, String message) {

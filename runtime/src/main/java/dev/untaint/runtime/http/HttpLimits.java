@@ -20,6 +20,7 @@ public record HttpLimits(
     /** Returns the default limits for the given key and body sizes. */
     public static HttpLimits create(int maxKeyBytes, int maxBodyBytes) {
         // Percent-encoding triples a key.
-        return new HttpLimits(3 * maxKeyBytes + 4_096, maxBodyBytes, Math.max(64 << 20, 2L * maxBodyBytes), 16_384, 300_000);
+        return new HttpLimits(
+                3 * maxKeyBytes + 4_096, maxBodyBytes, Math.max(64 << 20, 2L * maxBodyBytes), 16_384, 300_000);
     }
 }

@@ -46,14 +46,17 @@ public final class Ingress implements RequestHandler {
             case "/health/ready" ->
                 backend.isReady()
                         ? Responses.createOk("{\"status\":\"ready\"}")
-                        : Responses.createError(ErrorCode.UNAVAILABLE, "the shard is recovering, draining or has no lease");
-            case "/v1/counters" -> Responses.createOk("{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");
+                        : Responses.createError(
+                                ErrorCode.UNAVAILABLE, "the shard is recovering, draining or has no lease");
+            case "/v1/counters" ->
+                Responses.createOk("{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");
             default -> createRouteError(path);
         };
     }
 
     private static FullHttpResponse createRouteError(String path) {
-        FullHttpResponse response = Responses.createError(ErrorCode.INVALID_REQUEST, "call a handler with POST " + CallRequest.PATH_TEMPLATE);
+        FullHttpResponse response = Responses.createError(
+                ErrorCode.INVALID_REQUEST, "call a handler with POST " + CallRequest.PATH_TEMPLATE);
         if (!path.startsWith(CallRequest.PATH_PREFIX)) {
             return response.setStatus(HttpResponseStatus.NOT_FOUND);
         }
@@ -71,7 +74,9 @@ public final class Ingress implements RequestHandler {
                 ? Responses.createJson(HttpResponseStatus.OK, call.payload())
                 : Responses.createError(error, new String(call.payload(), StandardCharsets.UTF_8));
         if (call.requestId() != Ids.NONE) {
-            response.headers().add(REQUEST_ID, Ids.formatRequestId(call.requestId())).addInt(REPAIR_EPOCH, call.epoch());
+            response.headers()
+                    .add(REQUEST_ID, Ids.formatRequestId(call.requestId()))
+                    .addInt(REPAIR_EPOCH, call.epoch());
         }
         if (call.underRepair()) {
             response.headers().add(UNDER_REPAIR, "true");

@@ -18,7 +18,8 @@ import tools.jackson.core.io.JsonStringEncoder;
 /** Builds JSON responses. */
 final class Responses {
     /** No response header holds a client's text, so none needs validation. */
-    private static final HttpHeadersFactory HEADERS = DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+    private static final HttpHeadersFactory HEADERS =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
     private Responses() {}
 
@@ -35,7 +36,8 @@ final class Responses {
     }
 
     static FullHttpResponse createError(ErrorCode code, String message) {
-        StringBuilder json = new StringBuilder("{\"error\":\"").append(code.wireName()).append("\",\"message\":\"");
+        StringBuilder json =
+                new StringBuilder("{\"error\":\"").append(code.wireName()).append("\",\"message\":\"");
         JsonStringEncoder.getInstance().quoteAsString(message, json);
         byte[] body = json.append("\"}").toString().getBytes(StandardCharsets.UTF_8);
         return createJson(HttpResponseStatus.valueOf(code.httpStatus()), body);

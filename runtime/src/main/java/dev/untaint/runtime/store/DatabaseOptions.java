@@ -28,7 +28,8 @@ final class DatabaseOptions implements AutoCloseable {
 
     private final Options options = new Options()
             .setCreateIfMissing(true)
-            .setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
+            .setTableFormatConfig(
+                    new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)

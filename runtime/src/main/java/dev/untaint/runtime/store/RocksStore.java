@@ -91,7 +91,12 @@ public final class RocksStore implements Store, AutoCloseable {
                         batch.put(mutation.key(), mutation.value());
                     }
                 }
-                batch.put(METADATA_KEY, ByteBuffer.allocate(Long.BYTES + identity.length).putLong(appliedPosition).put(identity).array());
+                batch.put(
+                        METADATA_KEY,
+                        ByteBuffer.allocate(Long.BYTES + identity.length)
+                                .putLong(appliedPosition)
+                                .put(identity)
+                                .array());
                 (current == null ? createDatabase() : current).write(options.getWriteOptions(), batch);
             }
             return null;
@@ -185,7 +190,9 @@ public final class RocksStore implements Store, AutoCloseable {
             // RocksDB resumes by itself once there is space. After any other error only a rebuild is sure to help.
             String message = "the store in " + directory + " failed: " + e.getMessage();
             boolean diskFull = e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
-            throw diskFull ? new UncheckedIOException(message, new IOException(e)) : new CorruptStoreException(message, e);
+            throw diskFull
+                    ? new UncheckedIOException(message, new IOException(e))
+                    : new CorruptStoreException(message, e);
         } finally {
             lock.readLock().unlock();
         }
@@ -196,7 +203,8 @@ public final class RocksStore implements Store, AutoCloseable {
             throws RocksDBException {
         byte[] end = findPrefixEnd(prefix);
         try (Slice bound = end == null ? null : new Slice(end);
-                ReadOptions readOptions = bound == null ? new ReadOptions() : new ReadOptions().setIterateUpperBound(bound);
+                ReadOptions readOptions =
+                        bound == null ? new ReadOptions() : new ReadOptions().setIterateUpperBound(bound);
                 RocksIterator entries = database.newIterator(readOptions)) {
             entries.seek(prefix.length == 0 ? FIRST_DATA_KEY : prefix);
             while (entries.isValid() && visitor.test(entries.key(), entries.value())) {

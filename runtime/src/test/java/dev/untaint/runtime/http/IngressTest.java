@@ -60,15 +60,21 @@ class IngressTest implements IngressBackend {
 
     @Test
     void decodesRequestAndSetsResponseHeaders() throws IOException {
-        String headers = "Untaint-Principal: zo\u00eb\r\ntraceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r\n";
+        String headers =
+                "Untaint-Principal: zo\u00eb\r\ntraceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r\n";
 
         String response = exchange(formatPost("/v1/s/a%2Fb+%C3%A9/echo?ignored", headers, "[1]"));
 
-        assertThat(requests).singleElement().extracting(CallRequest::key, CallRequest::principal, CallRequest::traceId)
+        assertThat(requests)
+                .singleElement()
+                .extracting(CallRequest::key, CallRequest::principal, CallRequest::traceId)
                 .containsExactly("a/b+\u00e9", "zo\u00eb", new TraceId(10, 11));
         assertThat(response)
                 .startsWith("HTTP/1.1 200")
-                .contains("Untaint-Request-Id: r000000000000002a", "Untaint-Repair-Epoch: 3", "Untaint-Under-Repair: true")
+                .contains(
+                        "Untaint-Request-Id: r000000000000002a",
+                        "Untaint-Repair-Epoch: 3",
+                        "Untaint-Under-Repair: true")
                 .endsWith("[1]");
     }
 
@@ -91,8 +97,10 @@ class IngressTest implements IngressBackend {
 
     @Test
     void rejectsRepeatedPrincipalAndLongRequestLine() throws IOException {
-        assertThat(exchange(formatPost("/v1/s/k/echo", "Untaint-Principal: a\r\nUntaint-Principal: b\r\n", ""))).contains("400", "repeated");
-        assertThat(exchange(formatPost("/v1/s/" + "k".repeat(300) + "/echo", "", ""))).contains("400", "200 bytes");
+        assertThat(exchange(formatPost("/v1/s/k/echo", "Untaint-Principal: a\r\nUntaint-Principal: b\r\n", "")))
+                .contains("400", "repeated");
+        assertThat(exchange(formatPost("/v1/s/" + "k".repeat(300) + "/echo", "", "")))
+                .contains("400", "200 bytes");
     }
 
     @Test
@@ -151,7 +159,9 @@ class IngressTest implements IngressBackend {
     @Test
     void honoursExpectContinueAndConnectionClose() throws IOException {
         try (Socket socket = connect()) {
-            write(socket, "POST /v1/s/k/echo HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: 1\r\n\r\n");
+            write(
+                    socket,
+                    "POST /v1/s/k/echo HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: 1\r\n\r\n");
             assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
             write(socket, "7");
             assertThat(readResponse(socket)).contains("connection: close").endsWith("7");
@@ -169,11 +179,13 @@ class IngressTest implements IngressBackend {
     }
 
     private HttpServer startServer(HttpLimits limits) {
-        return new HttpServer(loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, new Ingress(this));
+        return new HttpServer(
+                loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, new Ingress(this));
     }
 
     private Socket connect() throws IOException {
-        Socket socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
+        Socket socket =
+                new Socket(server.getAddress().getAddress(), server.getAddress().getPort());
         socket.setSoTimeout(20_000);
         return socket;
     }
@@ -202,6 +214,9 @@ class IngressTest implements IngressBackend {
             head.append((char) next);
         }
         var length = Pattern.compile("content-length: (\\d+)").matcher(head);
-        return head + new String(input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0), StandardCharsets.UTF_8);
+        return head
+                + new String(
+                        input.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0),
+                        StandardCharsets.UTF_8);
     }
 }

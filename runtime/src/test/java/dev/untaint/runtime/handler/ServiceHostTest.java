@@ -1,0 +1,266 @@
+package dev.untaint.runtime.handler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.api.CallResult;
+import dev.untaint.api.CommandContext;
+import dev.untaint.api.CommandHandler;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.InvalidRequestException;
+import dev.untaint.api.Operation;
+import dev.untaint.api.ParallelCalls;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.CallOutput;
+import dev.untaint.core.shard.CallTarget;
+import dev.untaint.core.shard.Execution;
+import dev.untaint.core.shard.Invocation;
+import dev.untaint.core.shard.StepResult;
+import dev.untaint.transport.NodeEventLoop;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass(name = "onEventLoop={0}")
+@ValueSource(booleans = {true, false})
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ServiceHostTest {
+    private static final CommandRef<Sale, Object> RUN = CommandRef.of("shop", "run", Sale.class, Object.class);
+    private static final QueryRef<Void, Long> GET_RATE = QueryRef.of("seller", "get_rate", Long.class);
+    private static final Field<Long> TOTAL = Field.int64("total");
+    private static final String SALE_JSON = "{\"cents\":5}";
+
+    private final NodeEventLoop loop = new NodeEventLoop("test");
+    private final NavigableMap<String, Value> fields = new TreeMap<>();
+    private final HandlerScheduler scheduler;
+
+    ServiceHostTest(boolean onEventLoop) {
+        scheduler = onEventLoop ? new EventLoopScheduler() : new DefaultScheduler();
+    }
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void endsStepAtEachCallAndAwaitsConfirmationsBeforeTheNextOp() {
+        Execution execution = createExecution(SALE_JSON, (context, sale) -> {
+            context.add(TOTAL, sale.cents() * context.call(GET_RATE, "seller-1"));
+            return context.get(TOTAL);
+        });
+
+        StepResult.Call call = (StepResult.Call) runStep(execution, false);
+        assertThat(call.targets())
+                .singleElement()
+                .extracting(CallTarget::key, CallTarget::queryHandler)
+                .containsExactly("seller-1", true);
+        assertThat(runStep(execution, true, createOutput("3"))).isEqualTo(new StepResult.AwaitConfirmations());
+        assertThat(fields).isEmpty();
+        assertThat(getOutput(runStep(execution, false))).isEqualTo("15");
+    }
+
+    @Test
+    void joinsParallelCallsAndPropagatesTheFirstFailure() {
+        Execution execution = createExecution(SALE_JSON, (context, sale) -> {
+            ParallelCalls calls = context.parallel();
+            CallResult<Long> first = calls.add(GET_RATE, "a");
+            CallResult<Long> second = calls.add(GET_RATE, "b");
+            calls.join();
+            context.set(TOTAL, first.get() - second.get());
+            calls.add(GET_RATE, "c");
+            calls.join();
+            return null;
+        });
+
+        assertThat(((StepResult.Call) runStep(execution, false)).targets()).hasSize(2);
+        assertThat(((StepResult.Call) runStep(execution, false, createOutput("7"), createOutput("2"))).targets())
+                .hasSize(1);
+        assertThat(fields).containsEntry("total", new Value.Int(5));
+        assertThat(runStep(execution, false, CallOutput.createFailure(Outcome.UNAVAILABLE, "timeout")))
+                .isEqualTo(new StepResult.Fail(Outcome.UNAVAILABLE, "timeout"));
+    }
+
+    @Test
+    void storesTypedFields() {
+        Field<Sale> lastSale = Field.json("last", Sale.class);
+        Execution execution = createExecution(SALE_JSON, (context, sale) -> {
+            context.set(lastSale, sale);
+            context.set(Field.string("name"), "zo\u00eb");
+            return List.of(
+                    context.getAll().names(),
+                    context.getOrDefault(lastSale, new Sale(0)),
+                    context.getOrDefault(Field.string("name"), ""));
+        });
+
+        assertThat(getOutput(runStep(execution, false))).isEqualTo("[[\"last\",\"name\"],{\"cents\":5},\"zo\u00eb\"]");
+        assertThat(runFailing(SALE_JSON, (context, sale) -> context.get(Field.int64("name"))))
+                .isEqualTo(new StepResult.Fail(
+                        Outcome.HANDLER_FAILED, "cannot read 'name' as Long: it holds a byte string"));
+    }
+
+    @Test
+    void rejectsMalformedInputBeforeTheHandlerRuns() {
+        for (String input : List.of(
+                "",
+                "null",
+                "{",
+                "{\"cents\":1.5}",
+                "{\"cents\":1} 2",
+                "{\"cents\":1,\"cents\":2}",
+                "[".repeat(10_000))) {
+            assertThat(runFailing(input, (context, sale) -> "ran").outcome())
+                    .as(input)
+                    .isEqualTo(Outcome.INVALID_REQUEST);
+        }
+    }
+
+    @Test
+    void returnsOnlyTheMessagesOfDeclaredExceptions() {
+        assertThat(runFailing(SALE_JSON, (context, sale) -> {
+                    throw new InvalidRequestException("cents is too low");
+                }))
+                .isEqualTo(new StepResult.Fail(Outcome.INVALID_REQUEST, "cents is too low"));
+        assertThat(runFailing(SALE_JSON, (context, sale) -> Long.parseLong("secret")))
+                .isEqualTo(new StepResult.Fail(
+                        Outcome.HANDLER_FAILED,
+                        "handler 'run' of service 'shop' threw java.lang.NumberFormatException"));
+    }
+
+    @Test
+    void refusesContextOutsideItsCall() {
+        CompletableFuture<CommandContext> leaked = new CompletableFuture<>();
+        Execution execution = createExecution(SALE_JSON, (context, sale) -> {
+            leaked.complete(context);
+            return CompletableFuture.runAsync(() -> context.add(TOTAL, 1), Thread::startVirtualThread)
+                    .handle((_, failure) -> failure.getCause().getMessage())
+                    .join();
+        });
+
+        assertThat(getOutput(runStep(execution, false))).contains("outside its call");
+        assertThatThrownBy(() -> leaked.join().get(TOTAL)).isInstanceOf(IllegalStateException.class);
+        assertThat(fields).isEmpty();
+    }
+
+    @Test
+    void unwindsAbortedHandlerPastItsCatchBlocks() {
+        CompletableFuture<Thread> handlerThread = new CompletableFuture<>();
+        Execution execution = createExecution(SALE_JSON, (context, sale) -> {
+            handlerThread.complete(Thread.currentThread());
+            try {
+                context.sleep(Duration.ofSeconds(1));
+            } catch (RuntimeException e) {
+                fields.put("caught", Value.ABSENT);
+            }
+            return fields.put("continued", Value.ABSENT);
+        });
+
+        assertThat(runStep(execution, false)).isEqualTo(new StepResult.Sleep(1_000));
+        loop.run(execution::abort);
+
+        await().until(() -> !handlerThread.join().isAlive());
+        assertThat(fields).isEmpty();
+    }
+
+    @Test
+    void survivesTheLoopWaitingForALockBehindAHandler() {
+        ReentrantLock lock = new ReentrantLock();
+        Runnable lockAndUnlock = () -> {
+            lock.lock();
+            lock.unlock();
+        };
+        Execution execution = createExecution(SALE_JSON, (context, sale) -> {
+            lockAndUnlock.run();
+            return 1;
+        });
+        lock.lock();
+        CompletableFuture<StepResult> result = startStep(execution, false);
+        await().until(() -> lock.getQueueLength() == 1);
+        loop.execute(lockAndUnlock);
+        await().until(() -> lock.getQueueLength() == 2);
+
+        lock.unlock();
+
+        assertThat(getOutput(result.join())).isEqualTo("1");
+    }
+
+    @Test
+    void runsOperationsEffectsAndCompensators() throws InterruptedException {
+        List<String> actions = new CopyOnWriteArrayList<>();
+        Service service = Service.named("shop")
+                .operation(new Operation<>(
+                        "max",
+                        ValueType.INT64,
+                        ValueType.INT64,
+                        (current, next) -> current == null ? next : Math.max(current, next)))
+                .effect(new EffectType<>("hold", Sale.class), (id, sale) -> actions.add(id + sale), (id, sale) -> {
+                    throw new IOException("planted");
+                })
+                .build();
+        ServiceHost host = new ServiceHost(service, loop, scheduler);
+        BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
+        byte[] payload = SALE_JSON.getBytes(StandardCharsets.UTF_8);
+
+        assertThat(host.applyOperation("max", new Value.Int(4), new Value.Int(3)))
+                .isEqualTo(new Value.Int(4));
+        loop.run(() -> host.executeEffect(1, "hold", payload, outcomes::add));
+        assertThat(outcomes.take()).isTrue();
+        loop.run(() -> host.compensateEffect(1, "hold", payload, outcomes::add));
+        assertThat(outcomes.take()).isFalse();
+        assertThat(actions).containsExactly("e0000000000000001Sale[cents=5]");
+    }
+
+    private Execution createExecution(String input, CommandHandler<Sale, Object> handler) {
+        Service service = Service.named("shop").command(RUN, handler).build();
+        RequestInfo request = new RequestInfo(1, 0, "", TraceId.NONE);
+        return new ServiceHost(service, loop, scheduler)
+                .createExecution(new Invocation(request, "", "key", "run", input.getBytes(StandardCharsets.UTF_8), 1));
+    }
+
+    private CompletableFuture<StepResult> startStep(
+            Execution execution, boolean needsConfirmations, CallOutput... outputs) {
+        FakeStep step = new FakeStep(fields, List.of(outputs), needsConfirmations, new CompletableFuture<>());
+        loop.run(() -> execution.resume(step));
+        return step.result();
+    }
+
+    private StepResult runStep(Execution execution, boolean needsConfirmations, CallOutput... outputs) {
+        return startStep(execution, needsConfirmations, outputs).join();
+    }
+
+    private StepResult.Fail runFailing(String input, CommandHandler<Sale, Object> handler) {
+        return (StepResult.Fail) runStep(createExecution(input, handler), false);
+    }
+
+    private static CallOutput createOutput(String json) {
+        return new CallOutput(Outcome.OK, json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String getOutput(StepResult result) {
+        return new String(((StepResult.Return) result).output(), StandardCharsets.UTF_8);
+    }
+
+    record Sale(long cents) {}
+}

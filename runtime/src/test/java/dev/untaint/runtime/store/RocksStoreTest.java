@@ -1,0 +1,161 @@
+package dev.untaint.runtime.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.Store;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksStoreTest {
+    private static final byte[] KEY = {'F', 1};
+    private static final byte[] VALUE = "a value that is stored".getBytes(StandardCharsets.UTF_8);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void agreesWithTheInMemoryStoreAcrossRestarts() {
+        SplittableRandom random = new SplittableRandom(1);
+        Store expected = new InMemoryStore();
+        for (int restart = 0; restart < 3; restart++) {
+            try (RocksStore store = open()) {
+                for (int round = 0; round < 200; round++) {
+                    byte[] prefix = createKey(random, random.nextInt(3));
+                    assertThat(scan(store, prefix)).isEqualTo(scan(expected, prefix));
+                    assertThat(store.get(prefix)).isEqualTo(expected.get(prefix));
+                    assertThat(store.getAppliedPosition()).isEqualTo(expected.getAppliedPosition());
+
+                    List<Mutation> mutations = Stream.generate(() -> new Mutation(
+                                    createKey(random, 1 + random.nextInt(3)),
+                                    random.nextBoolean() ? null : createKey(random, random.nextInt(4))))
+                            .limit(5)
+                            .toList();
+                    long position = random.nextLong();
+                    store.write(mutations, position);
+                    expected.write(mutations, position);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"other-cluster,1", "cluster,2"})
+    void discardsForeignStore(String clusterId, int shardId) {
+        writeEntry();
+
+        try (RocksStore store = new RocksStore(directory.resolve("store"), clusterId, shardId)) {
+            assertEmptyAndWritable(store);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST", ".sst"})
+    void discardsStoreWithDamagedFile(String namePart) throws IOException {
+        writeEntry();
+        flipBit(namePart, 10);
+
+        try (RocksStore store = open()) {
+            assertEmptyAndWritable(store);
+        }
+    }
+
+    @Test
+    void reportsCorruptionFoundWhileServingAndRecoversByWipe() throws IOException {
+        byte[] largeValue = new byte[100_000];
+        new SplittableRandom(1).nextBytes(largeValue);
+        byte[] laterKey = {'G'};
+        try (RocksStore store = open()) {
+            store.write(
+                    List.of(new Mutation(KEY, Arrays.copyOf(largeValue, 10_000)), new Mutation(laterKey, largeValue)),
+                    7);
+        }
+        flipBit(".sst", 50_000);
+
+        try (RocksStore store = open()) {
+            assertThat(store.getAppliedPosition()).isEqualTo(7);
+            assertThatThrownBy(() -> store.get(laterKey)).isInstanceOf(CorruptStoreException.class);
+            assertThatThrownBy(() -> scan(store, laterKey)).isInstanceOf(CorruptStoreException.class);
+            store.wipe();
+            assertEmptyAndWritable(store);
+        }
+    }
+
+    @Test
+    void servesReadsDuringWipes() {
+        try (RocksStore store = open()) {
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+                for (int round = 0; round < 10; round++) {
+                    store.write(List.of(new Mutation(KEY, VALUE)), 1);
+                    store.wipe();
+                }
+            });
+            while (!writer.isDone()) {
+                assertThat(store.get(KEY)).isIn(null, VALUE);
+            }
+            assertThat(writer).isCompleted();
+        }
+    }
+
+    private RocksStore open() {
+        return new RocksStore(directory.resolve("store"), "cluster", 1);
+    }
+
+    private void writeEntry() {
+        try (RocksStore store = open()) {
+            store.write(List.of(new Mutation(KEY, VALUE)), 7);
+        }
+    }
+
+    private void flipBit(String namePart, int offset) throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("store"))) {
+            Path file = files.filter(path -> path.getFileName().toString().contains(namePart))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[offset] ^= 1;
+            Files.write(file, bytes);
+        }
+    }
+
+    private static void assertEmptyAndWritable(Store store) {
+        assertThat(store.getAppliedPosition()).isZero();
+        assertThat(store.get(KEY)).isNull();
+        store.write(List.of(new Mutation(KEY, VALUE)), 1);
+        assertThat(store.get(KEY)).isEqualTo(VALUE);
+    }
+
+    private static byte[] createKey(RandomGenerator random, int length) {
+        byte[] alphabet = {1, 2, (byte) 0x80, (byte) 0xFF};
+        byte[] key = new byte[length];
+        for (int index = 0; index < length; index++) {
+            key[index] = alphabet[random.nextInt(alphabet.length)];
+        }
+        return key;
+    }
+
+    private static List<String> scan(Store store, byte[] prefix) {
+        List<String> entries = new ArrayList<>();
+        store.scan(
+                prefix,
+                (key, value) -> entries.add(Arrays.toString(key) + Arrays.toString(value)) && entries.size() < 20);
+        return entries;
+    }
+}
