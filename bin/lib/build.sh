@@ -5,7 +5,7 @@ build_identity="$JAVA_HOME $root"
 
 is_build_current() {
   [[ -f $runtime/stamp && $(<"$runtime/stamp") == "$build_identity" ]] &&
-    [[ -z $(find "$root"/{pom.xml,bin,*/pom.xml,*/src/main} -newer "$runtime/stamp" -print -quit) ]]
+    [[ -z $(find "$root"/{pom.xml,bin,*/pom.xml,*/src/main,profiles} -newer "$runtime/stamp" -print -quit) ]]
 }
 
 build_if_stale() {

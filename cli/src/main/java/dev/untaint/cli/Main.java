@@ -1,5 +1,6 @@
 package dev.untaint.cli;
 
+import dev.untaint.benchmarks.BenchmarkException;
 import dev.untaint.client.ApiException;
 import dev.untaint.launcher.LaunchException;
 import java.io.UncheckedIOException;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
         version = "untaint 0.1.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class, RepairCommand.class, RunNodeCommand.class})
+        subcommands = {DemoCommand.class, BenchCommand.class, ClusterCommand.class, RepairCommand.class, RunNodeCommand.class})
 public final class Main {
     private Main() {}
 
@@ -32,6 +33,7 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         if (failure instanceof IllegalArgumentException
                 || failure instanceof LaunchException
+                || failure instanceof BenchmarkException
                 || failure instanceof ApiException
                 || failure instanceof UncheckedIOException) {
             ("untaint: " + failure.getMessage())
