@@ -1,4 +1,4 @@
-# The demo: a quarter of small.yaml, so that it ends within 90 s on 2 cores.
+# The demo: small.yaml with a shorter history, so that it ends within 90 s on 2 cores.
 seed: 1
 cluster:
   services: 12
@@ -8,7 +8,7 @@ cluster:
   service_jvm_options: [-XX:TieredStopAtLevel=1]
   log_jvm_options: [-XX:TieredStopAtLevel=1]
 population:
-  sellers: 30
+  sellers: 16
   listings_per_seller: 20
   buyers: 3000
 traffic:

@@ -8,7 +8,7 @@ cluster:
   service_jvm_options: [-Xms64m]
   log_jvm_options: [-Xms256m, -Xmx8g]
 population:
-  sellers: 1000
+  sellers: 700
   listings_per_seller: 40
   buyers: 100000
 traffic:

@@ -8,7 +8,7 @@ cluster:
   service_jvm_options: [-XX:TieredStopAtLevel=1]
   log_jvm_options: [-XX:TieredStopAtLevel=1]
 population:
-  sellers: 30
+  sellers: 16
   listings_per_seller: 20
   buyers: 3000
 traffic:
@@ -31,7 +31,7 @@ traffic:
     set_payout_rate: 0.09
     set_setting: 0.01
 history:
-  commands: 40000
+  commands: 48000
   concurrency: 200
 attack:
   payout_rates: 45

@@ -74,7 +74,12 @@ public final class Benchmark implements AutoCloseable {
     private final Map<Phase, SampleLog> samples = new EnumMap<>(Phase.class);
     private final List<String> violations = new ArrayList<>();
 
-    private Benchmark(Profile profile, Workload workload, ClusterFile cluster, @Nullable ManagedCluster managedCluster, Consumer<String> progress) {
+    private Benchmark(
+            Profile profile,
+            Workload workload,
+            ClusterFile cluster,
+            @Nullable ManagedCluster managedCluster,
+            Consumer<String> progress) {
         this.profile = profile;
         this.workload = workload;
         this.cluster = cluster;
@@ -88,17 +93,21 @@ public final class Benchmark implements AutoCloseable {
                 .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
                 .map(NodeConfig::getHttpAddress)
                 .toList();
-        generator = new LoadGenerator(workload, Slice.ALL, profile.traffic().generatorThreads(), cluster.toTopology(), gateways);
+        generator = new LoadGenerator(
+                workload, Slice.ALL, profile.traffic().generatorThreads(), cluster.toTopology(), gateways);
     }
 
     /** Starts the cluster of {@code spec} in {@code directory}, runs on it, and stops it whatever happens. */
-    public static BenchmarkResult runLocally(Profile profile, ClusterSpec spec, Path directory, Consumer<String> progress)
-            throws InterruptedException {
+    public static BenchmarkResult runLocally(
+            Profile profile, ClusterSpec spec, Path directory, Consumer<String> progress) throws InterruptedException {
         var workload = new Workload(profile);
-        progress.accept("Starting %d services on %d shards, and %d log nodes".formatted(
-                spec.shardCounts().size(),
-                spec.shardCounts().values().stream().mapToInt(count -> count).sum(),
-                spec.logGroupCount() * NodeIds.REPLICA_COUNT));
+        progress.accept("Starting %d services on %d shards, and %d log nodes"
+                .formatted(
+                        spec.shardCounts().size(),
+                        spec.shardCounts().values().stream()
+                                .mapToInt(count -> count)
+                                .sum(),
+                        spec.logGroupCount() * NodeIds.REPLICA_COUNT));
         try (var managed = ManagedCluster.start(directory, spec);
                 var benchmark = new Benchmark(profile, workload, managed.getClusterFile(), managed, progress)) {
             return benchmark.run();
@@ -106,7 +115,8 @@ public final class Benchmark implements AutoCloseable {
     }
 
     /** Runs on a cluster that is already running, and leaves it running. The profile's cluster is ignored. */
-    public static BenchmarkResult runOn(Profile profile, ClusterFile cluster, Consumer<String> progress) throws InterruptedException {
+    public static BenchmarkResult runOn(Profile profile, ClusterFile cluster, Consumer<String> progress)
+            throws InterruptedException {
         if (!cluster.application().equals(Tamberlo.NAME)) {
             throw new BenchmarkException("the cluster runs " + cluster.application() + ", expected " + Tamberlo.NAME);
         }
@@ -132,19 +142,32 @@ public final class Benchmark implements AutoCloseable {
         }
         progress.accept("Opening %,d shops".formatted(profile.population().sellers()));
         loadPhase(Phase.SETUP, Math.ceilDiv(profile.history().concurrency(), SETUP_CONCURRENCY_DIVISOR));
-        progress.accept("Loading a history of %,d commands, of which %s forges %,d".formatted(
-                profile.history().commands(), Workload.ATTACKER, profile.attack().getForgedCount()));
+        progress.accept("Loading a history of %,d commands, of which %s forges %,d"
+                .formatted(
+                        profile.history().commands(),
+                        Workload.ATTACKER,
+                        profile.attack().getForgedCount()));
         Interval historyLoad = loadPhase(Phase.HISTORY, profile.history().concurrency());
         monitor.waitUntilIdle();
         BaselineFigures baseline = measureBaseline();
         RepairResult repair = cluster.settings().trackingEnabled() ? measureRepair() : null;
-        violations.addAll(LedgerCheck.check(new KeyReader(services), workload.getSellerIds(), profile.faults().killsAnyNode()));
+        violations.addAll(LedgerCheck.check(
+                new KeyReader(services),
+                workload.getSellerIds(),
+                profile.faults().killsAnyNode()));
 
         var responses = new LinkedHashMap<String, Map<Integer, Long>>();
         samples.forEach((phase, log) -> responses.put(phase.name().toLowerCase(Locale.ROOT), countResponses(log)));
         TrafficShape shape = TrafficShape.compute(Objects.requireNonNull(samples.get(Phase.BASELINE)));
         return new BenchmarkResult(
-                violations.isEmpty(), violations, repair, baseline, shape, historyLoad.getSeconds(), responses, profile);
+                violations.isEmpty(),
+                violations,
+                repair,
+                baseline,
+                shape,
+                historyLoad.getSeconds(),
+                responses,
+                profile);
     }
 
     /** Sends a bounded phase as fast as the cluster takes it, and fails unless nearly all of it was acknowledged. */
@@ -179,7 +202,8 @@ public final class Benchmark implements AutoCloseable {
     private BaselineFigures measureBaseline() throws InterruptedException {
         long startBytes = monitor.sealHistory();
         Usage startUsage = monitor.readUsage();
-        progress.accept("Offering %,d requests/s of live traffic".formatted(profile.traffic().requestsPerSecond()));
+        progress.accept("Offering %,d requests/s of live traffic"
+                .formatted(profile.traffic().requestsPerSecond()));
         LoadRun load = startLiveLoad(Phase.BASELINE);
         Thread.sleep(Duration.ofSeconds(profile.timing().warmupSeconds()));
         Usage windowStartUsage = monitor.readUsage();
@@ -191,8 +215,14 @@ public final class Benchmark implements AutoCloseable {
         monitor.waitUntilIdle();
         long callCount = monitor.readUsage().minus(startUsage).calls();
         var figures = BaselineFigures.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
-        progress.accept("  %,.0f requests/s succeeded; p99 %.1f ms for queries, %.1f ms for commands; %.0f us of CPU and %.0f B per call"
-                .formatted(figures.achievedRate(), figures.queryP99Millis(), figures.commandP99Millis(), figures.cpuMicrosPerCall(), figures.logBytesPerCall()));
+        progress.accept(
+                "  %,.0f requests/s succeeded; p99 %.1f ms for queries, %.1f ms for commands; %.0f us of CPU and %.0f B per call"
+                        .formatted(
+                                figures.achievedRate(),
+                                figures.queryP99Millis(),
+                                figures.commandP99Millis(),
+                                figures.cpuMicrosPerCall(),
+                                figures.logBytesPerCall()));
         return figures;
     }
 
@@ -202,9 +232,10 @@ public final class Benchmark implements AutoCloseable {
         LoadRun load = startLiveLoad(Phase.REPAIR);
         Thread.sleep(Duration.ofSeconds(timing.leadInSeconds()));
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
-        CompletableFuture<Set<String>> faults = managedCluster != null && profile.faults().killsAnyNode()
-                ? new FaultInjector(profile, managedCluster, admin.getClusterStatus(), progress).start()
-                : CompletableFuture.completedFuture(Set.of());
+        CompletableFuture<Set<String>> faults =
+                managedCluster != null && profile.faults().killsAnyNode()
+                        ? new FaultInjector(profile, managedCluster, admin.getClusterStatus(), progress).start()
+                        : CompletableFuture.completedFuture(Set.of());
         RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
         faults.join();
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
@@ -215,9 +246,10 @@ public final class Benchmark implements AutoCloseable {
         RepairStatus status = repair.status();
         Closure closure = Closure.read(admin, status.getId());
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
-        progress.accept("  untainted traffic kept %.1f%% of its throughput".formatted(100 * impact.untaintedThroughputRatio()));
-        RepairVerifier.Outcome outcome =
-                new RepairVerifier(cluster, admin, new KeyReader(services), progress).verify(status, closure, samples.values());
+        progress.accept(
+                "  untainted traffic kept %.1f%% of its throughput".formatted(100 * impact.untaintedThroughputRatio()));
+        RepairVerifier.Outcome outcome = new RepairVerifier(cluster, admin, new KeyReader(services), progress)
+                .verify(status, closure, samples.values());
         violations.addAll(outcome.violations());
         return new RepairResult(
                 status.getMarkedRequests(),

@@ -41,7 +41,16 @@ public record BenchmarkResult(
      *
      * @param states each state that polling saw, in order
      */
-    @JsonPropertyOrder({"markedRequests", "taintedRequests", "changedFields", "planSeconds", "repairSeconds", "longestHoldMillis", "impact", "findings"})
+    @JsonPropertyOrder({
+        "markedRequests",
+        "taintedRequests",
+        "changedFields",
+        "planSeconds",
+        "repairSeconds",
+        "longestHoldMillis",
+        "impact",
+        "findings"
+    })
     public record RepairResult(
             long markedRequests,
             long taintedRequests,

@@ -27,7 +27,8 @@ final class ClusterMonitor implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final ClusterFile cluster;
     private final AdminClient admin;
     private final String adminToken;
@@ -40,7 +41,8 @@ final class ClusterMonitor implements AutoCloseable {
 
     /** Reads the counters of all nodes at once, and sums them. */
     Usage readUsage() {
-        List<CompletableFuture<Usage>> usages = cluster.nodes().stream().map(this::readUsage).toList();
+        List<CompletableFuture<Usage>> usages =
+                cluster.nodes().stream().map(this::readUsage).toList();
         try {
             return usages.stream().map(CompletableFuture::join).reduce(Usage.ZERO, Usage::plus);
         } catch (CompletionException e) {
@@ -57,7 +59,8 @@ final class ClusterMonitor implements AutoCloseable {
     /** Returns the number of child requests and effects that are pending or running. */
     long readBacklog() throws InterruptedException {
         JsonNode status = admin.getClusterStatus();
-        return status.required("pending_sends").longValue() + status.required("pending_effects").longValue();
+        return status.required("pending_sends").longValue()
+                + status.required("pending_effects").longValue();
     }
 
     /** Waits until no child request or effect is pending. */
@@ -83,19 +86,22 @@ final class ClusterMonitor implements AutoCloseable {
     }
 
     private CompletableFuture<Usage> readUsage(NodeConfig node) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(node.getBaseUrl().resolve("/v1/counters")).timeout(COUNTER_TIMEOUT);
+        HttpRequest.Builder request = HttpRequest.newBuilder(node.getBaseUrl().resolve("/v1/counters"))
+                .timeout(COUNTER_TIMEOUT);
         if (node instanceof LogNodeConfig) {
             request.header("Authorization", "Bearer " + adminToken);
         }
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).thenApply(response -> {
-            if (response.statusCode() != Sample.OK) {
-                throw new BenchmarkException("node " + node.name() + " returned status " + response.statusCode());
-            }
-            JsonNode counters = JsonMapper.shared().readTree(response.body());
-            long cpuNanos = counters.required("cpu_nanos").longValue();
-            return node instanceof LogNodeConfig
-                    ? new Usage(0, 0, cpuNanos)
-                    : new Usage(counters.required("calls").longValue(), cpuNanos, 0);
-        });
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> {
+                    if (response.statusCode() != Sample.OK) {
+                        throw new BenchmarkException(
+                                "node " + node.name() + " returned status " + response.statusCode());
+                    }
+                    JsonNode counters = JsonMapper.shared().readTree(response.body());
+                    long cpuNanos = counters.required("cpu_nanos").longValue();
+                    return node instanceof LogNodeConfig
+                            ? new Usage(0, 0, cpuNanos)
+                            : new Usage(counters.required("calls").longValue(), cpuNanos, 0);
+                });
     }
 }

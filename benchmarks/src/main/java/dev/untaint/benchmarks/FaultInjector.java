@@ -29,7 +29,9 @@ final class FaultInjector {
         }
         // With a single group, the coordinator and a different leader would be two of its three replicas.
         if (faults.killLogLeader() && (!faults.killCoordinator() || file.getLogGroupCount() > 1)) {
-            victims.add(status.required("log_leaders").required(file.getLogGroupCount() - 1).stringValue());
+            victims.add(status.required("log_leaders")
+                    .required(file.getLogGroupCount() - 1)
+                    .stringValue());
         }
         var shards = new ArrayList<>(file.getServiceNodes());
         Collections.shuffle(shards, new SplittableRandom(profile.seed()));

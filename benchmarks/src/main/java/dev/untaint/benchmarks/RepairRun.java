@@ -27,17 +27,19 @@ record RepairRun(RepairStatus status, Interval interval, List<StateChange> state
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             if (states.isEmpty() || !states.getLast().state().equals(polled.getState())) {
                 states.add(new StateChange(polled.getState(), elapsed.toMillis()));
-                progress.accept("  repair %s after %,d ms: %,d requests tainted%s".formatted(
-                        polled.getState(),
-                        elapsed.toMillis(),
-                        polled.getTaintedRequests(),
-                        polled.getBlockedOn().isEmpty() ? "" : ", waiting for " + polled.getBlockedOn()));
+                progress.accept("  repair %s after %,d ms: %,d requests tainted%s"
+                        .formatted(
+                                polled.getState(),
+                                elapsed.toMillis(),
+                                polled.getTaintedRequests(),
+                                polled.getBlockedOn().isEmpty() ? "" : ", waiting for " + polled.getBlockedOn()));
             }
             return elapsed.compareTo(timeout) > 0;
         });
         var interval = new Interval(startNanos, System.nanoTime());
         if (!status.isDone()) {
-            throw new BenchmarkException("the repair is not done after %.1f s: %s".formatted(interval.getSeconds(), status.json()));
+            throw new BenchmarkException(
+                    "the repair is not done after %.1f s: %s".formatted(interval.getSeconds(), status.json()));
         }
         return new RepairRun(status, interval, states);
     }

@@ -37,22 +37,42 @@ final class BenchCommand implements Callable<Integer> {
     Path profileFile;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Where to write the JSON result.")
-    @Nullable Path outputFile;
+    @Nullable
+    Path outputFile;
 
-    @Option(names = "--no-tracking", description = "Measures the cluster without dependency records, and runs no repair.")
+    @Option(
+            names = "--no-tracking",
+            description = "Measures the cluster without dependency records, and runs no repair.")
     boolean noTracking;
 
-    @Option(names = "--cluster", paramLabel = "FILE", description = "Uses the new, running cluster of this cluster.json.")
-    @Nullable Path clusterFile;
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            description = "Uses the new, running cluster of this cluster.json.")
+    @Nullable
+    Path clusterFile;
 
-    @ArgGroup(exclusive = false, heading = "To write the profile's cluster files for other hosts into --dir, and exit:%n")
-    @Nullable Hosts hosts;
+    @ArgGroup(
+            exclusive = false,
+            heading = "To write the profile's cluster files for other hosts into --dir, and exit:%n")
+    @Nullable
+    Hosts hosts;
 
     static final class Hosts {
-        @Option(names = "--service-hosts", required = true, split = ",", paramLabel = "HOST", description = "For the shards.")
+        @Option(
+                names = "--service-hosts",
+                required = true,
+                split = ",",
+                paramLabel = "HOST",
+                description = "For the shards.")
         List<String> forServices = List.of();
 
-        @Option(names = "--log-hosts", required = true, split = ",", paramLabel = "HOST", description = "For the log nodes.")
+        @Option(
+                names = "--log-hosts",
+                required = true,
+                split = ",",
+                paramLabel = "HOST",
+                description = "For the log nodes.")
         List<String> forLogNodes = List.of();
     }
 
@@ -93,7 +113,8 @@ final class BenchCommand implements Callable<Integer> {
     private ClusterFile readCluster(Path file) {
         ClusterFile cluster = ClusterFile.read(file);
         if (cluster.settings().trackingEnabled() == noTracking) {
-            throw new ParameterException(command.commandLine(),
+            throw new ParameterException(
+                    command.commandLine(),
                     "--no-tracking must be given exactly if tracking_enabled is false in " + file);
         }
         return cluster;

@@ -13,23 +13,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that {@code bench} and {@code demo} share, and the local run that they describe. */
 final class BenchmarkOptions {
-    @Option(names = "--dir", paramLabel = "DIR",
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
             description = "A new directory for the cluster. Default: a temporary one, deleted after a verified run.")
-    @Nullable Path directory;
+    @Nullable
+    Path directory;
 
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. Default: a range that is free.")
-    @Nullable Integer basePort;
+    @Nullable
+    Integer basePort;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a profile parameter, such as seed=2.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
-    @Option(names = "--setting", paramLabel = "NAME=VALUE", description = "A cluster setting, such as max_call_depth=32.")
+    @Option(
+            names = "--setting",
+            paramLabel = "NAME=VALUE",
+            description = "A cluster setting, such as max_call_depth=32.")
     Map<String, String> settings = new LinkedHashMap<>();
 
     ClusterSpec.Builder createSpec(Profile profile, boolean tracking) {
@@ -37,7 +44,8 @@ final class BenchmarkOptions {
         return basePort == null ? spec : spec.basePort(basePort);
     }
 
-    BenchmarkResult runLocally(Profile profile, boolean tracking, BenchmarkPrinter printer) throws InterruptedException {
+    BenchmarkResult runLocally(Profile profile, boolean tracking, BenchmarkPrinter printer)
+            throws InterruptedException {
         ClusterSpec.Builder spec = createSpec(profile, tracking);
         try {
             Path path = directory == null ? Files.createTempDirectory("untaint-") : directory;

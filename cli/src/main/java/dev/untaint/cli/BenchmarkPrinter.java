@@ -35,23 +35,29 @@ final class BenchmarkPrinter {
         } else if (repair == null) {
             out.println("VERIFIED: the ledger balances. Without tracking there is no history for the oracle.");
         } else {
-            out.printf("VERIFIED: the oracle replayed %,d steps and agrees with every field. The ledger balances.%n",
+            out.printf(
+                    "VERIFIED: the oracle replayed %,d steps and agrees with every field. The ledger balances.%n",
                     repair.findings().historySteps());
         }
     }
 
     private void printUndoneWork(RepairResult repair) {
-        out.printf("%nUndid %,d forged requests and %,d that depended on them, up to %d requests deep, in %.2f s.%n",
+        out.printf(
+                "%nUndid %,d forged requests and %,d that depended on them, up to %d requests deep, in %.2f s.%n",
                 repair.markedRequests(),
                 repair.taintedRequests() - repair.markedRequests(),
                 repair.findings().taintDepth(),
                 repair.repairSeconds());
-        out.printf("Tracking whole keys instead of fields would have undone %,d.%n%n", repair.findings().keyLevelSuspects());
+        out.printf(
+                "Tracking whole keys instead of fields would have undone %,d.%n%n",
+                repair.findings().keyLevelSuspects());
         var table = new Table("SERVICE", "FIELDS RESTORED");
         var countsByService = new TreeMap<String, Long>();
         // The generated services are numbered, and share one row.
-        repair.findings().changedFieldsByService().forEach((service, count) ->
-                countsByService.merge(service.replaceFirst("\\d+$", "*"), count, Long::sum));
+        repair.findings()
+                .changedFieldsByService()
+                .forEach((service, count) ->
+                        countsByService.merge(service.replaceFirst("\\d+$", "*"), count, Long::sum));
         countsByService.forEach((service, count) -> table.addRow(service, "%,d".formatted(count)));
         table.print(out);
     }
@@ -59,19 +65,27 @@ final class BenchmarkPrinter {
     private void printEffects(RepairFindings findings) {
         out.printf("%nEffects of the undone requests. The irreversible ones are listed for an administrator:%n%n");
         var table = new Table("EFFECT", "STATUS", "COUNT");
-        findings.effects().forEach((type, counts) ->
-                counts.forEach((status, count) -> table.addRow(type, status, "%,d".formatted(count))));
+        findings.effects()
+                .forEach((type, counts) ->
+                        counts.forEach((status, count) -> table.addRow(type, status, "%,d".formatted(count))));
         table.print(out);
     }
 
     private void printTraffic(BaselineFigures baseline, RepairResult repair) {
         RepairImpact impact = repair.impact();
-        out.printf("%nDuring the repair, %.1f%% of untainted requests succeeded within 1 s (%.1f%% in the worst second),%n",
+        out.printf(
+                "%nDuring the repair, %.1f%% of untainted requests succeeded within 1 s (%.1f%% in the worst second),%n",
                 100 * impact.untaintedThroughputRatio(), 100 * impact.worstWindowRatio());
-        out.printf("at %,.0f requests/s. The longest hold was %,d ms.%n%n", baseline.offeredRate(), repair.longestHoldMillis());
+        out.printf(
+                "at %,.0f requests/s. The longest hold was %,d ms.%n%n",
+                baseline.offeredRate(), repair.longestHoldMillis());
         var table = new Table("P99 LATENCY", "BEFORE", "DURING");
-        table.addRow("queries", formatMillis(baseline.queryP99Millis()), formatMillis(impact.queryP99MillisDuringRepair()));
-        table.addRow("commands", formatMillis(baseline.commandP99Millis()), formatMillis(impact.commandP99MillisDuringRepair()));
+        table.addRow(
+                "queries", formatMillis(baseline.queryP99Millis()), formatMillis(impact.queryP99MillisDuringRepair()));
+        table.addRow(
+                "commands",
+                formatMillis(baseline.commandP99Millis()),
+                formatMillis(impact.commandP99MillisDuringRepair()));
         table.print(out);
     }
 

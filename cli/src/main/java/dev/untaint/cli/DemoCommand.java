@@ -10,7 +10,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** {@code untaint demo}: the benchmark on {@code profiles/demo.yaml}. */
-@Command(name = "demo", description = "Attacks a small Tamberlo cluster, undoes the attack under load and verifies the result.")
+@Command(
+        name = "demo",
+        description = "Attacks a small Tamberlo cluster, undoes the attack under load and verifies the result.")
 final class DemoCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -21,7 +23,8 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         var printer = new BenchmarkPrinter(command.commandLine().getOut());
-        BenchmarkResult result = options.runLocally(ProfileReader.readPackaged("demo", options.overrides), true, printer);
+        BenchmarkResult result =
+                options.runLocally(ProfileReader.readPackaged("demo", options.overrides), true, printer);
         printer.printResult(result);
         return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

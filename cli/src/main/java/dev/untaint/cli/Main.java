@@ -16,7 +16,13 @@ import picocli.CommandLine.ScopeType;
         version = "untaint 0.1.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {DemoCommand.class, BenchCommand.class, ClusterCommand.class, RepairCommand.class, RunNodeCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            BenchCommand.class,
+            ClusterCommand.class,
+            RepairCommand.class,
+            RunNodeCommand.class
+        })
 public final class Main {
     private Main() {}
 

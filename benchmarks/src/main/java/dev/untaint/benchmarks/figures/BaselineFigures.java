@@ -50,6 +50,7 @@ public record BaselineFigures(
                 serviceMicros,
                 logMicros,
                 (double) phaseLogBytes / phaseCallCount,
-                (double) phaseCallCount / samples.stream().filter(Sample::isSuccessful).count());
+                (double) phaseCallCount
+                        / samples.stream().filter(Sample::isSuccessful).count());
     }
 }

@@ -17,7 +17,9 @@ final class Latencies {
     /** Returns the latencies of the requests that were due in {@code interval}. */
     static Latencies measure(SampleLog samples, Interval interval) {
         var latencies = new Latencies(3);
-        samples.stream().filter(sample -> interval.contains(sample.intendedNanos())).forEach(latencies::add);
+        samples.stream()
+                .filter(sample -> interval.contains(sample.intendedNanos()))
+                .forEach(latencies::add);
         return latencies;
     }
 

@@ -29,14 +29,16 @@ public record RepairImpact(
      * @param isMember whether a request id is in the closure
      */
     public static RepairImpact compute(SampleLog samples, Interval repair, LongPredicate isMember) {
-        int bucketCount = (int) Math.max(BUCKETS_PER_WINDOW, Math.ceilDiv(repair.getLengthNanos(), TimeSeries.BUCKET_NANOS));
+        int bucketCount =
+                (int) Math.max(BUCKETS_PER_WINDOW, Math.ceilDiv(repair.getLengthNanos(), TimeSeries.BUCKET_NANOS));
         var covered = new Interval(repair.startNanos(), repair.startNanos() + bucketCount * TimeSeries.BUCKET_NANOS);
         var total = new Tally();
         List<Tally> buckets = Stream.generate(Tally::new).limit(bucketCount).toList();
         samples.stream()
                 .filter(sample -> covered.contains(sample.intendedNanos()) && !isMember.test(sample.requestId()))
                 .forEach(sample -> {
-                    buckets.get((int) ((sample.intendedNanos() - repair.startNanos()) / TimeSeries.BUCKET_NANOS)).add(sample);
+                    buckets.get((int) ((sample.intendedNanos() - repair.startNanos()) / TimeSeries.BUCKET_NANOS))
+                            .add(sample);
                     if (repair.contains(sample.intendedNanos())) {
                         total.add(sample);
                     }
@@ -51,8 +53,10 @@ public record RepairImpact(
     }
 
     private static double computeRatio(List<Tally> tallies) {
-        long offeredCount = tallies.stream().mapToLong(tally -> tally.offeredCount).sum();
-        long servedCount = tallies.stream().mapToLong(tally -> tally.servedCount).sum();
+        long offeredCount =
+                tallies.stream().mapToLong(tally -> tally.offeredCount).sum();
+        long servedCount =
+                tallies.stream().mapToLong(tally -> tally.servedCount).sum();
         return offeredCount == 0 ? 1 : (double) servedCount / offeredCount;
     }
 

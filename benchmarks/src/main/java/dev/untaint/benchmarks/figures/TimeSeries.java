@@ -33,11 +33,14 @@ public final class TimeSeries {
         int count = (int) Math.max(0, Math.floorDiv(span.endNanos() - originNanos, BUCKET_NANOS) - firstBucket);
         long startNanos = originNanos + firstBucket * BUCKET_NANOS;
         var covered = new Interval(startNanos, startNanos + count * BUCKET_NANOS);
-        List<Latencies> latencies = Stream.generate(() -> new Latencies(2)).limit(count).toList();
+        List<Latencies> latencies =
+                Stream.generate(() -> new Latencies(2)).limit(count).toList();
         long[] achievedCounts = new long[count];
         samples.stream().forEach(sample -> {
             if (covered.contains(sample.intendedNanos())) {
-                latencies.get((int) ((sample.intendedNanos() - startNanos) / BUCKET_NANOS)).add(sample);
+                latencies
+                        .get((int) ((sample.intendedNanos() - startNanos) / BUCKET_NANOS))
+                        .add(sample);
             }
             if (sample.isSuccessful() && covered.contains(sample.getCompletionNanos())) {
                 achievedCounts[(int) ((sample.getCompletionNanos() - startNanos) / BUCKET_NANOS)]++;

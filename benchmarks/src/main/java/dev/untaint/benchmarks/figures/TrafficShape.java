@@ -9,7 +9,13 @@ import org.HdrHistogram.Histogram;
  * @param depthP50 the median depth of the synchronous call tree
  */
 public record TrafficShape(
-        double queryShare, double callsMean, long callsP50, long callsP99, long depthP50, long depthP90, long depthMax) {
+        double queryShare,
+        double callsMean,
+        long callsP50,
+        long callsP99,
+        long depthP50,
+        long depthP90,
+        long depthMax) {
 
     public static TrafficShape compute(SampleLog samples) {
         var calls = new Histogram(4);
@@ -18,7 +24,8 @@ public record TrafficShape(
             calls.recordValue(sample.callCount() + sample.kind().getChildCallCount());
             depths.recordValue(sample.depth());
         });
-        long queryCount = samples.stream().filter(sample -> !sample.kind().isCommand()).count();
+        long queryCount =
+                samples.stream().filter(sample -> !sample.kind().isCommand()).count();
         return new TrafficShape(
                 (double) queryCount / calls.getTotalCount(),
                 calls.getMean(),

@@ -18,7 +18,8 @@ final class ClosedLoopDriver extends Driver {
     private final BooleanSupplier isPaused;
     private boolean resumeScheduled;
 
-    ClosedLoopDriver(Router router, Workload workload, Phase phase, Slice slice, int concurrency, BooleanSupplier isPaused) {
+    ClosedLoopDriver(
+            Router router, Workload workload, Phase phase, Slice slice, int concurrency, BooleanSupplier isPaused) {
         super(router, workload, phase, slice);
         this.concurrency = concurrency;
         this.isPaused = isPaused;
@@ -50,10 +51,12 @@ final class ClosedLoopDriver extends Driver {
     private void scheduleResume() {
         if (!resumeScheduled) {
             resumeScheduled = true;
-            schedule(() -> {
-                resumeScheduled = false;
-                issueRequests();
-            }, RETRY_DELAY_NANOS);
+            schedule(
+                    () -> {
+                        resumeScheduled = false;
+                        issueRequests();
+                    },
+                    RETRY_DELAY_NANOS);
         }
     }
 }

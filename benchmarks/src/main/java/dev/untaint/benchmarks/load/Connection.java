@@ -42,7 +42,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         exchange = next;
         UserRequest request = next.request();
         byte[] body = MAPPER.writeValueAsBytes(request.body());
-        String head = "POST /v1/" + Gateway.NAME + "/" + request.user() + "/" + request.kind().getHandlerName()
+        String head = "POST /v1/" + Gateway.NAME + "/" + request.user() + "/"
+                + request.kind().getHandlerName()
                 + " HTTP/1.1\r\nHost: " + host
                 + "\r\nUntaint-Principal: " + request.user()
                 + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length + "\r\n\r\n";

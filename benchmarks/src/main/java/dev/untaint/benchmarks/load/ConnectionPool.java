@@ -45,7 +45,8 @@ final class ConnectionPool {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline().addLast(new HttpResponseDecoder(new HttpDecoderConfig().setValidateHeaders(false)));
+                        channel.pipeline()
+                                .addLast(new HttpResponseDecoder(new HttpDecoderConfig().setValidateHeaders(false)));
                     }
                 });
     }

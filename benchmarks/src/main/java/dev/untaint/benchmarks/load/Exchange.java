@@ -11,7 +11,14 @@ record Exchange(UserRequest request, long intendedNanos, Consumer<Sample> listen
     void complete(int status, long requestId, int epoch) {
         int latencyMicros = (int) TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - intendedNanos);
         listener.accept(new Sample(
-                request.kind(), intendedNanos, latencyMicros, status, requestId, epoch, request.countCalls(), request.getDepth()));
+                request.kind(),
+                intendedNanos,
+                latencyMicros,
+                status,
+                requestId,
+                epoch,
+                request.countCalls(),
+                request.getDepth()));
     }
 
     void fail() {

@@ -29,10 +29,12 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<Router> routers = new ArrayList<>();
 
     /** {@code gateways} holds the HTTP address of each gateway shard, by shard index. */
-    public LoadGenerator(Workload workload, Slice slice, int threadCount, Topology topology, List<InetSocketAddress> gateways) {
+    public LoadGenerator(
+            Workload workload, Slice slice, int threadCount, Topology topology, List<InetSocketAddress> gateways) {
         this.workload = workload;
         this.slice = slice;
-        eventLoops = new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
         for (int index = 0; index < threadCount; index++) {
             EventLoop eventLoop = eventLoops.next();
             var router = new Router(eventLoop, topology, gateways, MAX_CONNECTION_COUNT / threadCount);
@@ -49,7 +51,8 @@ public final class LoadGenerator implements AutoCloseable {
     /** Sends this generator's slice of {@code phase} as fast as it is answered, except while {@code isPaused}. */
     public LoadRun startClosedLoop(Phase phase, int concurrency, BooleanSupplier isPaused) {
         int threadConcurrency = Math.ceilDiv(concurrency, routers.size());
-        return start((router, part) -> new ClosedLoopDriver(router, workload, phase, part, threadConcurrency, isPaused));
+        return start(
+                (router, part) -> new ClosedLoopDriver(router, workload, phase, part, threadConcurrency, isPaused));
     }
 
     @Override

@@ -27,7 +27,8 @@ final class Router {
         this.eventLoop = eventLoop;
         this.topology = topology;
         int poolSize = Math.max(MIN_POOL_SIZE, maxConnectionCount / (2 * gateways.size()));
-        Function<InetSocketAddress, ConnectionPool> createPool = address -> new ConnectionPool(eventLoop, address, poolSize);
+        Function<InetSocketAddress, ConnectionPool> createPool =
+                address -> new ConnectionPool(eventLoop, address, poolSize);
         queryPools = gateways.stream().map(createPool).toList();
         commandPools = gateways.stream().map(createPool).toList();
     }
@@ -38,7 +39,8 @@ final class Router {
 
     void send(Exchange exchange) {
         UserRequest request = exchange.request();
-        int index = Objects.requireNonNull(topology.findOwner(Gateway.NAME, request.user())).index();
+        int index = Objects.requireNonNull(topology.findOwner(Gateway.NAME, request.user()))
+                .index();
         (request.kind().isCommand() ? commandPools : queryPools).get(index).send(exchange);
     }
 

@@ -15,7 +15,14 @@ import java.util.concurrent.TimeUnit;
  * @param depth the depth of the call tree
  */
 public record Sample(
-        RequestKind kind, long intendedNanos, int latencyMicros, int status, long requestId, int epoch, int callCount, int depth) {
+        RequestKind kind,
+        long intendedNanos,
+        int latencyMicros,
+        int status,
+        long requestId,
+        int epoch,
+        int callCount,
+        int depth) {
     /** The connection failed, the request timed out, or the generator's queue was full. */
     public static final int NO_RESPONSE = 0;
 

@@ -49,7 +49,8 @@ public final class SampleLog {
     /** Returns the samples, in no particular order. The stream may be made parallel. */
     public Stream<Sample> stream() {
         return chunks.stream()
-                .flatMap(chunk -> IntStream.range(0, chunk.size() / WORD_COUNT).mapToObj(index -> decodeSample(chunk, index * WORD_COUNT)));
+                .flatMap(chunk -> IntStream.range(0, chunk.size() / WORD_COUNT)
+                        .mapToObj(index -> decodeSample(chunk, index * WORD_COUNT)));
     }
 
     private static Sample decodeSample(LongArrayList chunk, int offset) {

@@ -23,8 +23,9 @@ public record Profile(
         // At least half of the history's commands are user requests, and each forged request replaces one.
         long slotCount = (long) ((attack.endShare() - attack.startShare()) * history.commands() / 2);
         if (attack.getForgedCount() > slotCount) {
-            throw new InvalidProfileException("history.commands %d leaves room for %d forged requests, but the attack has %d"
-                    .formatted(history.commands(), slotCount, attack.getForgedCount()));
+            throw new InvalidProfileException(
+                    "history.commands %d leaves room for %d forged requests, but the attack has %d"
+                            .formatted(history.commands(), slotCount, attack.getForgedCount()));
         }
     }
 
@@ -55,7 +56,8 @@ public record Profile(
         /** Returns the shard count of every service. */
         public Map<String, Integer> resolveShardCounts() {
             var counts = new LinkedHashMap<String, Integer>();
-            Tamberlo.getServiceNames(services).forEach(name -> counts.put(name, shards.getOrDefault(name, defaultShards)));
+            Tamberlo.getServiceNames(services)
+                    .forEach(name -> counts.put(name, shards.getOrDefault(name, defaultShards)));
             return counts;
         }
     }
@@ -135,7 +137,12 @@ public record Profile(
      * @param endShare the share of the history that precedes the last one
      */
     public record Attack(
-            int payoutRates, int loyaltyBalances, int configWrites, String configField, double startShare, double endShare) {
+            int payoutRates,
+            int loyaltyBalances,
+            int configWrites,
+            String configField,
+            double startShare,
+            double endShare) {
         public Attack {
             requireRange("attack.payout_rates", payoutRates, 0, 10_000_000);
             requireRange("attack.loyalty_balances", loyaltyBalances, 0, 10_000_000);
@@ -169,7 +176,8 @@ public record Profile(
     }
 
     /** The nodes to kill {@code delayMillis} after the repair is submitted, and to start {@code downMillis} later. */
-    public record Faults(boolean killLogLeader, boolean killCoordinator, double killShardShare, int delayMillis, int downMillis) {
+    public record Faults(
+            boolean killLogLeader, boolean killCoordinator, double killShardShare, int delayMillis, int downMillis) {
         public Faults {
             requireRange("faults.kill_shard_share", killShardShare, 0, 1);
             requireRange("faults.delay_millis", delayMillis, 0, 600_000);

@@ -28,7 +28,8 @@ public final class KeyReader {
     List<KeyExport> readKeys(String service, List<String> keys) throws InterruptedException {
         var exports = new ArrayList<KeyExport>();
         for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
-            exports.addAll(readBatch(new Audit.Request(service, keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE)))));
+            exports.addAll(readBatch(
+                    new Audit.Request(service, keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE)))));
         }
         return exports;
     }
@@ -37,11 +38,14 @@ public final class KeyReader {
         // Any gateway key will do. One that varies spreads the batches over the gateway's shards.
         String gatewayKey = Audit.PRINCIPAL + "-" + request.keys().getFirst();
         for (int attempt = 1; ; attempt++) {
-            CallResponse response = client.call(Audit.PRINCIPAL, Gateway.NAME, gatewayKey, Audit.EXPORT_KEYS.name(), request);
+            CallResponse response =
+                    client.call(Audit.PRINCIPAL, Gateway.NAME, gatewayKey, Audit.EXPORT_KEYS.name(), request);
             boolean isRetriable = response.status() == ErrorCode.OVERLOADED.httpStatus()
                     || response.status() == ErrorCode.UNAVAILABLE.httpStatus();
             if (!isRetriable || attempt == MAX_ATTEMPT_COUNT) {
-                return JsonMapper.shared().treeToValue(response.requireSuccess().body(), Audit.Response.class).keys();
+                return JsonMapper.shared()
+                        .treeToValue(response.requireSuccess().body(), Audit.Response.class)
+                        .keys();
             }
             Thread.sleep(RETRY_DELAY);
         }

@@ -17,20 +17,27 @@ public final class LedgerCheck {
      *
      * @param nodesWereKilled if so, a settlement may have failed between posting its entry and counting its fee
      */
-    public static List<String> check(KeyReader reader, List<String> sellers, boolean nodesWereKilled) throws InterruptedException {
-        KeyExport platform = reader.readKeys(Ledger.NAME, List.of(Ledger.PLATFORM_KEY)).getFirst();
-        return findViolations(sellers, reader.readKeys(Ledger.NAME, sellers), getCents(platform, Ledger.TOTAL_FEES), nodesWereKilled);
+    public static List<String> check(KeyReader reader, List<String> sellers, boolean nodesWereKilled)
+            throws InterruptedException {
+        KeyExport platform =
+                reader.readKeys(Ledger.NAME, List.of(Ledger.PLATFORM_KEY)).getFirst();
+        return findViolations(
+                sellers, reader.readKeys(Ledger.NAME, sellers), getCents(platform, Ledger.TOTAL_FEES), nodesWereKilled);
     }
 
-    static List<String> findViolations(List<String> sellers, List<KeyExport> books, long totalFeeCents, boolean nodesWereKilled) {
+    static List<String> findViolations(
+            List<String> sellers, List<KeyExport> books, long totalFeeCents, boolean nodesWereKilled) {
         var violations = new ArrayList<String>();
-        long feeCents = books.stream().mapToLong(book -> getCents(book, Ledger.FEES)).sum();
+        long feeCents =
+                books.stream().mapToLong(book -> getCents(book, Ledger.FEES)).sum();
         if (nodesWereKilled ? totalFeeCents > feeCents : totalFeeCents != feeCents) {
             violations.add("the fee counter is " + totalFeeCents + ", but the sellers' fees sum to " + feeCents);
         }
         for (int index = 0; index < books.size() && violations.size() < MAX_VIOLATION_COUNT; index++) {
             KeyExport book = books.get(index);
-            long sumCents = Ledger.ACCOUNTS.stream().mapToLong(account -> getCents(book, account)).sum();
+            long sumCents = Ledger.ACCOUNTS.stream()
+                    .mapToLong(account -> getCents(book, account))
+                    .sum();
             if (sumCents != 0 || getCents(book, Ledger.PAYABLE) < 0) {
                 violations.add("the accounts of " + sellers.get(index) + " do not balance: " + book.integers());
             }

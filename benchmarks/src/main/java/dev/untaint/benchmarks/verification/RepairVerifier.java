@@ -51,10 +51,12 @@ public final class RepairVerifier {
     public record Outcome(RepairFindings findings, List<String> violations) {}
 
     /** {@code samples} holds the requests of every phase. */
-    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples) throws InterruptedException {
+    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples)
+            throws InterruptedException {
         progress.accept("Verifying: exporting the history");
         var oracle = new Oracle(List.of(closure.toRepair(Workload.ATTACKER)), RepairVerifier::evaluateOperation);
-        runInParallel(IntStream.range(0, cluster.getLogGroupCount()).boxed().toList(),
+        runInParallel(
+                IntStream.range(0, cluster.getLogGroupCount()).boxed().toList(),
                 group -> oracle.readHistory(admin.openList("/v1/history?group=" + group)));
 
         progress.accept("Verifying: replaying it without the closure");
@@ -62,7 +64,8 @@ public final class RepairVerifier {
         samples.forEach(log -> log.stream()
                 .parallel()
                 .filter(sample -> sample.kind().isCommand() && sample.isSuccessful())
-                .forEach(sample -> verification.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch())));
+                .forEach(sample ->
+                        verification.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch())));
         String repairPath = AdminClient.getRepairPath(status.getId());
         Map<String, Long> changeCounts = checkChanges(verification, repairPath);
         int suspectCount = verification.countKeyLevelSuspects(EPOCH);
@@ -105,22 +108,26 @@ public final class RepairVerifier {
 
     private Map<String, Map<String, Long>> countEffects(String repairPath) throws InterruptedException {
         var counts = new TreeMap<String, Map<String, Long>>();
-        admin.forEachLine(repairPath + "/effects", line -> counts
-                .computeIfAbsent(line.required("type").stringValue(), type -> new TreeMap<>())
-                .merge(line.required("status").stringValue(), 1L, Long::sum));
+        admin.forEachLine(
+                repairPath + "/effects",
+                line -> counts.computeIfAbsent(line.required("type").stringValue(), type -> new TreeMap<>())
+                        .merge(line.required("status").stringValue(), 1L, Long::sum));
         return counts;
     }
 
     private void checkFinalValues(Verification verification) throws InterruptedException {
         var batches = new ArrayList<Audit.Request>();
         verification.forEachKey((service, key) -> {
-            if (batches.isEmpty() || !batches.getLast().service().equals(service) || batches.getLast().keys().size() == KeyReader.BATCH_SIZE) {
+            if (batches.isEmpty()
+                    || !batches.getLast().service().equals(service)
+                    || batches.getLast().keys().size() == KeyReader.BATCH_SIZE) {
                 batches.add(new Audit.Request(service, new ArrayList<>()));
             }
             batches.getLast().keys().add(key);
         });
         progress.accept("Verifying: reading %,d keys from the shards"
-                .formatted(batches.stream().mapToLong(batch -> batch.keys().size()).sum()));
+                .formatted(
+                        batches.stream().mapToLong(batch -> batch.keys().size()).sum()));
         // The keys come shard by shard. In that order only one shard would be busy at a time.
         Collections.shuffle(batches, new SplittableRandom(0));
         runInParallel(batches, batch -> {
@@ -146,9 +153,12 @@ public final class RepairVerifier {
 
     private static Value evaluateOperation(String service, String operation, Value current, Value argument) {
         if (!operation.equals(Pricing.KEEP_MAXIMUM.name()) || !(argument instanceof Value.Int(long candidate))) {
-            throw new IllegalArgumentException("service " + service + " has no operation " + operation + "(" + argument + ")");
+            throw new IllegalArgumentException(
+                    "service " + service + " has no operation " + operation + "(" + argument + ")");
         }
-        return Value.of(Pricing.KEEP_MAXIMUM.body().apply(current instanceof Value.Int(long number) ? number : null, candidate));
+        return Value.of(Pricing.KEEP_MAXIMUM
+                .body()
+                .apply(current instanceof Value.Int(long number) ? number : null, candidate));
     }
 
     @FunctionalInterface
@@ -157,7 +167,8 @@ public final class RepairVerifier {
     }
 
     private static <T> void runInParallel(List<T> inputs, Task<T> task) throws InterruptedException {
-        ExecutorService executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         try {
             List<Future<T>> results = inputs.stream()
                     .map(input -> executor.submit(() -> {

@@ -42,8 +42,9 @@ final class CallShapes {
         quantiles = computeQuantiles(low);
         double mean = computeMean(quantiles, mix);
         if (Math.abs(mean - calls.mean()) > MEAN_TOLERANCE) {
-            throw new InvalidProfileException("traffic.calls.mean %s does not fit the median, p99 and mix; the nearest is %.2f"
-                    .formatted(calls.mean(), mean));
+            throw new InvalidProfileException(
+                    "traffic.calls.mean %s does not fit the median, p99 and mix; the nearest is %.2f"
+                            .formatted(calls.mean(), mean));
         }
     }
 
@@ -77,7 +78,10 @@ final class CallShapes {
     }
 
     private static double computeMean(int[] totals, int minimum) {
-        return Arrays.stream(totals).map(total -> Math.max(total, minimum)).average().orElseThrow();
+        return Arrays.stream(totals)
+                .map(total -> Math.max(total, minimum))
+                .average()
+                .orElseThrow();
     }
 
     private static int countFixedCalls(RequestKind kind, boolean checksTerms) {

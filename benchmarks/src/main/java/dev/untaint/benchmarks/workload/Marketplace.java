@@ -48,7 +48,8 @@ final class Marketplace {
         sellers = RejectionInversionZipfSampler.of(random, population.sellers(), skew);
         buyers = RejectionInversionZipfSampler.of(random, population.buyers(), skew);
         listings = RejectionInversionZipfSampler.of(random, listingCount, skew);
-        viewedListings = RejectionInversionZipfSampler.of(random, listingCount, profile.traffic().catalogSkew());
+        viewedListings = RejectionInversionZipfSampler.of(
+                random, listingCount, profile.traffic().catalogSkew());
     }
 
     /** Draws a legitimate request; {@code serial} is unique in the run. */
@@ -59,19 +60,25 @@ final class Marketplace {
             case VIEW_ACCOUNT -> drawBuyerRequest(kind, buyer -> new Requests.View(envelope, buyer));
             case VIEW_DASHBOARD -> drawSellerRequest(kind, seller -> new Requests.View(envelope, getSellerId(seller)));
             case CHECKOUT ->
-                drawBuyerRequest(kind, buyer -> new Requests.Checkout(envelope, "o" + serial, getListingId(listings.sample() - 1)));
+                drawBuyerRequest(
+                        kind,
+                        buyer -> new Requests.Checkout(envelope, "o" + serial, getListingId(listings.sample() - 1)));
             case OPEN_DISPUTE -> drawBuyerRequest(kind, buyer -> new Requests.Dispute(envelope, "d" + serial));
-            case GRANT_POINTS -> drawBuyerRequest(kind, buyer -> new Requests.NumberChange(envelope, buyer, REVIEW_POINTS));
+            case GRANT_POINTS ->
+                drawBuyerRequest(kind, buyer -> new Requests.NumberChange(envelope, buyer, REVIEW_POINTS));
             case OPEN_SHOP -> drawShop(envelope, sellers.sample() - 1);
             case SAVE_LISTING -> {
                 Catalog.Listing listing = drawListing(listings.sample() - 1, RESTOCK_COUNT);
                 yield new UserRequest(kind, listing.seller(), new Requests.ListingChange(envelope, listing));
             }
-            case REPRICE -> drawSellerRequest(kind, seller -> new Requests.Repricing(envelope, drawOwnListings(seller)));
+            case REPRICE ->
+                drawSellerRequest(kind, seller -> new Requests.Repricing(envelope, drawOwnListings(seller)));
             case REQUEST_PAYOUT ->
-                drawSellerRequest(kind, seller -> new Requests.TextChange(envelope, getSellerId(seller), "bank-" + seller));
+                drawSellerRequest(
+                        kind, seller -> new Requests.TextChange(envelope, getSellerId(seller), "bank-" + seller));
             case SET_ADDRESS ->
-                drawSellerRequest(kind, seller -> new Requests.TextChange(envelope, getSellerId(seller), drawAddress()));
+                drawSellerRequest(
+                        kind, seller -> new Requests.TextChange(envelope, getSellerId(seller), drawAddress()));
             case SET_PAYOUT_RATE -> {
                 String seller = getSellerId(sellers.sample() - 1);
                 String user = random.nextBoolean() ? seller : OPERATOR;
@@ -84,19 +91,19 @@ final class Marketplace {
 
     /** Draws a request of the attacker. A forged value always differs from every legitimate one. */
     UserRequest drawForgery(RequestKind kind, Envelope envelope, String configField) {
-        Requests.Request body =
-                switch (kind) {
-                    case SET_PAYOUT_RATE ->
-                        new Requests.NumberChange(envelope, getSellerId(sellers.sample() - 1), random.nextInt(9_700, 10_000));
-                    case GRANT_POINTS -> new Requests.NumberChange(envelope, drawBuyerId(), FORGED_POINTS);
-                    case SAVE_CONFIG -> createConfigChange(envelope, configField, random.nextInt(100, 1_000));
-                    default -> throw new IllegalArgumentException("the attack has no request of kind " + kind);
-                };
+        Requests.Request body = switch (kind) {
+            case SET_PAYOUT_RATE ->
+                new Requests.NumberChange(envelope, getSellerId(sellers.sample() - 1), random.nextInt(9_700, 10_000));
+            case GRANT_POINTS -> new Requests.NumberChange(envelope, drawBuyerId(), FORGED_POINTS);
+            case SAVE_CONFIG -> createConfigChange(envelope, configField, random.nextInt(100, 1_000));
+            default -> throw new IllegalArgumentException("the attack has no request of kind " + kind);
+        };
         return new UserRequest(kind, Workload.ATTACKER, body);
     }
 
     UserRequest drawShop(Envelope envelope, int seller) {
-        List<Catalog.Listing> shopListings = IntStream.range(seller * listingsPerSeller, (seller + 1) * listingsPerSeller)
+        List<Catalog.Listing> shopListings = IntStream.range(
+                        seller * listingsPerSeller, (seller + 1) * listingsPerSeller)
                 .mapToObj(listing -> drawListing(listing, INITIAL_STOCK))
                 .toList();
         var shop = new Seller.Shop(drawAddress(), drawPayoutRate(), shopListings);
@@ -106,7 +113,8 @@ final class Marketplace {
     UserRequest drawInitialSetting(Envelope envelope, int index) {
         List<Field<Long>> fields = List.of(Config.TERMS_VERSION, Config.DISPUTE_WINDOW_DAYS, Config.CAMPAIGN_ID);
         String name = index < fields.size() ? fields.get(index).name() : "feature_" + index;
-        return new UserRequest(RequestKind.SET_SETTING, OPERATOR, createConfigChange(envelope, name, random.nextInt(1, 31)));
+        return new UserRequest(
+                RequestKind.SET_SETTING, OPERATOR, createConfigChange(envelope, name, random.nextInt(1, 31)));
     }
 
     private UserRequest drawBuyerRequest(RequestKind kind, Function<String, Requests.Request> createBody) {
@@ -128,7 +136,10 @@ final class Marketplace {
 
     private Catalog.Listing drawListing(int listing, int addedStock) {
         return new Catalog.Listing(
-                getListingId(listing), getSellerId(listing / listingsPerSeller), random.nextInt(1_000, 20_000), addedStock);
+                getListingId(listing),
+                getSellerId(listing / listingsPerSeller),
+                random.nextInt(1_000, 20_000),
+                addedStock);
     }
 
     private String drawBuyerId() {

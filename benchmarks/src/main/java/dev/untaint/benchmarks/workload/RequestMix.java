@@ -32,7 +32,8 @@ final class RequestMix {
     private void addWeights(String parameter, Map<String, Double> weights, boolean commands, double totalShare) {
         double total = weights.values().stream().mapToDouble(weight -> weight).sum();
         if (!(total > 0) || weights.values().stream().anyMatch(weight -> weight < 0)) {
-            throw new InvalidProfileException(parameter + " must be non-negative with a positive sum, but is " + weights);
+            throw new InvalidProfileException(
+                    parameter + " must be non-negative with a positive sum, but is " + weights);
         }
         weights.forEach((name, weight) -> {
             RequestKind kind = Arrays.stream(RequestKind.values())

@@ -48,14 +48,17 @@ public final class Workload {
     /** Returns the number of user requests of {@code phase}. The live phases are unbounded. */
     public long countRequests(Phase phase) {
         return switch (phase) {
-            case SETUP -> Marketplace.SETTING_COUNT + (long) profile.population().sellers();
+            case SETUP ->
+                Marketplace.SETTING_COUNT + (long) profile.population().sellers();
             case HISTORY -> historyRequestCount;
             case BASELINE, REPAIR -> Long.MAX_VALUE;
         };
     }
 
     public List<String> getSellerIds() {
-        return IntStream.range(0, profile.population().sellers()).mapToObj(Marketplace::getSellerId).toList();
+        return IntStream.range(0, profile.population().sellers())
+                .mapToObj(Marketplace::getSellerId)
+                .toList();
     }
 
     /** Returns the function from an index to its request. It belongs to one thread. */
@@ -91,7 +94,8 @@ public final class Workload {
         @Override
         public UserRequest apply(long index) {
             long serial = index * Phase.values().length + phase.ordinal();
-            requestRandom = new SplittableRandom(HashCommon.murmurHash3(profile.seed()) ^ HashCommon.murmurHash3(serial));
+            requestRandom =
+                    new SplittableRandom(HashCommon.murmurHash3(profile.seed()) ^ HashCommon.murmurHash3(serial));
             if (phase == Phase.SETUP) {
                 return index < Marketplace.SETTING_COUNT
                         ? marketplace.drawInitialSetting(EMPTY_ENVELOPE, (int) index)
@@ -99,7 +103,10 @@ public final class Workload {
             }
             RequestKind forgery = phase == Phase.HISTORY ? forgeriesByIndex.get(index) : null;
             if (forgery != null) {
-                return marketplace.drawForgery(forgery, shapes.drawEnvelope(forgery, random), profile.attack().configField());
+                return marketplace.drawForgery(
+                        forgery,
+                        shapes.drawEnvelope(forgery, random),
+                        profile.attack().configField());
             }
             RequestKind kind = kinds.sample();
             return marketplace.drawRequest(kind, shapes.drawEnvelope(kind, random), serial);

@@ -48,7 +48,8 @@ class FiguresTest {
         addCommands(1_000, 3_000, 2, Sample.OK, CLEAN_ID);
         addCommands(1_000, 2_000, 1, 429, CLEAN_ID);
 
-        var figures = BaselineFigures.compute(samples, createInterval(1_000, 3_000), new Usage(2_000, 100_000_000, 20_000_000), 3_000, 150_000);
+        var figures = BaselineFigures.compute(
+                samples, createInterval(1_000, 3_000), new Usage(2_000, 100_000_000, 20_000_000), 3_000, 150_000);
 
         assertThat(figures.offeredRate()).isEqualTo(150);
         assertThat(figures.achievedRate()).isEqualTo(125);
@@ -74,7 +75,8 @@ class FiguresTest {
     /** Adds one command every 10 ms. */
     private void addCommands(long fromMillis, long toMillis, int latencyMillis, int status, long requestId) {
         for (long millis = fromMillis; millis < toMillis; millis += 10) {
-            samples.add(new Sample(RequestKind.CHECKOUT, millis * 1_000_000, latencyMillis * 1_000, status, requestId, 0, 6, 3));
+            samples.add(new Sample(
+                    RequestKind.CHECKOUT, millis * 1_000_000, latencyMillis * 1_000, status, requestId, 0, 6, 3));
         }
     }
 

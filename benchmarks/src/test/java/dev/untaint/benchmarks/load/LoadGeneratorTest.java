@@ -34,7 +34,8 @@ class LoadGeneratorTest {
     private final AtomicLong receivedCount = new AtomicLong();
     private final Set<String> acceptedBodies = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> responsesAllowed = new CompletableFuture<>();
-    private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_000);
+    private final HttpServer server =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_000);
     private volatile LongPredicate isOverloaded = ordinal -> false;
 
     LoadGeneratorTest() throws IOException {
@@ -92,7 +93,10 @@ class LoadGeneratorTest {
             LoadRun run = generator.startClosedLoop(Phase.SETUP, 4, () -> false);
             await().until(run::isFinished);
 
-            assertThat(run.stop().stream()).hasSize((int) workload.countRequests(Phase.SETUP)).extracting(Sample::status).containsOnly(Sample.NO_RESPONSE);
+            assertThat(run.stop().stream())
+                    .hasSize((int) workload.countRequests(Phase.SETUP))
+                    .extracting(Sample::status)
+                    .containsOnly(Sample.NO_RESPONSE);
         }
     }
 

@@ -16,7 +16,10 @@ class ProfileReaderTest {
         Profile profile = ProfileReader.readPackaged("full", Map.of("seed", "9", "cluster.shards.payout", "5"));
 
         assertThat(profile.seed()).isEqualTo(9);
-        assertThat(profile.cluster().resolveShardCounts()).hasSize(70).containsEntry("payout", 5).containsEntry("config", 1);
+        assertThat(profile.cluster().resolveShardCounts())
+                .hasSize(70)
+                .containsEntry("payout", 5)
+                .containsEntry("config", 1);
     }
 
     @ParameterizedTest

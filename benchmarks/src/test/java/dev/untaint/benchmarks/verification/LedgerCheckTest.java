@@ -12,7 +12,8 @@ class LedgerCheckTest {
 
     @Test
     void acceptsBalancedBooks() {
-        assertThat(LedgerCheck.findViolations(SELLERS, List.of(createBook(80), createBook(80)), 40, false)).isEmpty();
+        assertThat(LedgerCheck.findViolations(SELLERS, List.of(createBook(80), createBook(80)), 40, false))
+                .isEmpty();
     }
 
     @Test

@@ -12,7 +12,7 @@ class IncidentTest {
         var model = new IncidentModel(ProfileReader.readPackaged("small", Map.of()));
 
         assertThat(model.forgedCount).isEqualTo(60);
-        assertThat(model.commandCount).isGreaterThanOrEqualTo(40_000);
+        assertThat(model.commandCount).isGreaterThanOrEqualTo(48_000);
         assertThat(model.memberCount).isBetween(18_000, 24_000);
         assertThat((double) model.memberStepCount / model.memberCount).isGreaterThanOrEqualTo(8);
         assertThat(model.memberCountsByHandler)

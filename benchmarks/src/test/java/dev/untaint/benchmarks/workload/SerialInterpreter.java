@@ -36,11 +36,16 @@ final class SerialInterpreter {
     private final Map<String, Map<String, Object>> keys = new HashMap<>();
 
     SerialInterpreter(int serviceCount) {
-        new Tamberlo().services(Map.of("service_count", Integer.toString(serviceCount)))
+        new Tamberlo()
+                .services(Map.of("service_count", Integer.toString(serviceCount)))
                 .forEach(service -> services.put(service.name(), service));
     }
 
-    record Call(String service, String handler, String key, @Nullable Object input) {
+    record Call(
+            String service,
+            String handler,
+            String key,
+            @Nullable Object input) {
         static Call of(UserRequest request) {
             return new Call(Gateway.NAME, request.kind().getHandlerName(), request.user(), request.body());
         }
@@ -71,9 +76,11 @@ final class SerialInterpreter {
         trace.calls.add(call);
         trace.depth = Math.max(trace.depth, depth);
         var context = new Context(call, trace, depth);
-        return switch ((HandlerDefinition<Object, O>) services.get(call.service()).handlers().get(call.handler())) {
+        return switch ((HandlerDefinition<Object, O>)
+                services.get(call.service()).handlers().get(call.handler())) {
             case HandlerDefinition.Query<Object, O> query -> query.handler().handle(context, call.input());
-            case HandlerDefinition.Command<Object, O> command -> command.handler().handle(context, call.input());
+            case HandlerDefinition.Command<Object, O> command ->
+                command.handler().handle(context, call.input());
         };
     }
 

@@ -42,7 +42,8 @@ class WorkloadTest {
             assertThat(trace.calls).as("%s", request).hasSize(request.countCalls());
             assertThat(trace.depth).as("%s", request).isEqualTo(request.getDepth());
             assertThat(trace.stepCount).isGreaterThanOrEqualTo(request.countCalls());
-            trace.children.forEach(child -> assertThat(interpreter.run(child).calls).hasSize(request.kind().getChildCallCount()));
+            trace.children.forEach(child -> assertThat(interpreter.run(child).calls)
+                    .hasSize(request.kind().getChildCallCount()));
             trace.calls.forEach(call -> calledServices.add(call.service()));
         }
 
@@ -53,9 +54,11 @@ class WorkloadTest {
     @ValueSource(strings = {"demo", "small", "medium", "full", "explosion"})
     void liveTrafficHasTheSpecifiedShape(String profileName) {
         var workload = new Workload(ProfileReader.readPackaged(profileName, Map.of()));
-        List<UserRequest> requests = drawRequests(workload, Phase.BASELINE, REQUEST_COUNT).toList();
+        List<UserRequest> requests =
+                drawRequests(workload, Phase.BASELINE, REQUEST_COUNT).toList();
         var samples = new SampleLog();
-        requests.forEach(request -> samples.add(new Sample(request.kind(), 0, 0, Sample.OK, 0, 0, request.countCalls(), request.getDepth())));
+        requests.forEach(request -> samples.add(
+                new Sample(request.kind(), 0, 0, Sample.OK, 0, 0, request.countCalls(), request.getDepth())));
 
         TrafficShape shape = TrafficShape.compute(samples);
 
@@ -66,20 +69,29 @@ class WorkloadTest {
         assertThat(shape.depthP50()).isBetween(3L, 4L);
         assertThat(shape.depthP90()).isBetween(3L, 4L);
         assertThat(shape.depthMax()).isEqualTo(13);
-        assertThat(computeShare(requests, request -> request.body().envelope().checksTerms())).isCloseTo(0.3, within(0.01));
+        assertThat(computeShare(requests, request -> request.body().envelope().checksTerms()))
+                .isCloseTo(0.3, within(0.01));
     }
 
     @Test
     void keysFollowTheirZipfDistributions() {
         var workload = new Workload(ProfileReader.readPackaged("small", Map.of()));
-        List<UserRequest> requests = drawRequests(workload, Phase.BASELINE, 4 * REQUEST_COUNT).toList();
+        List<UserRequest> requests =
+                drawRequests(workload, Phase.BASELINE, 4 * REQUEST_COUNT).toList();
 
-        assertThat(computeShare(filterByKind(requests, RequestKind.VIEW_LISTING), request -> ((Requests.View) request.body()).id().equals("l0")))
-                .isCloseTo(computeTopShare(600, 1.2), within(0.01));
-        assertThat(computeShare(filterByKind(requests, RequestKind.CHECKOUT), request -> ((Requests.Checkout) request.body()).listing().equals("l0")))
-                .isCloseTo(computeTopShare(600, 0.6), within(0.005));
-        assertThat(computeShare(filterByKind(requests, RequestKind.VIEW_DASHBOARD), request -> request.user().equals("s0")))
-                .isCloseTo(computeTopShare(30, 0.6), within(0.01));
+        assertThat(computeShare(
+                        filterByKind(requests, RequestKind.VIEW_LISTING),
+                        request -> ((Requests.View) request.body()).id().equals("l0")))
+                .isCloseTo(computeTopShare(320, 1.2), within(0.01));
+        assertThat(computeShare(
+                        filterByKind(requests, RequestKind.CHECKOUT),
+                        request ->
+                                ((Requests.Checkout) request.body()).listing().equals("l0")))
+                .isCloseTo(computeTopShare(320, 0.6), within(0.005));
+        assertThat(computeShare(
+                        filterByKind(requests, RequestKind.VIEW_DASHBOARD),
+                        request -> request.user().equals("s0")))
+                .isCloseTo(computeTopShare(16, 0.6), within(0.01));
     }
 
     @Test
@@ -89,7 +101,8 @@ class WorkloadTest {
         LongFunction<UserRequest> source = workload.createSource(Phase.HISTORY);
         var reseeded = new Workload(ProfileReader.readPackaged("small", Map.of("seed", "2")));
 
-        assertThat(IntStream.range(0, 1_000).mapToObj(index -> source.apply(999 - index))).isEqualTo(inOrder.reversed());
+        assertThat(IntStream.range(0, 1_000).mapToObj(index -> source.apply(999 - index)))
+                .isEqualTo(inOrder.reversed());
         assertThat(drawRequests(reseeded, Phase.HISTORY, 1_000)).isNotEqualTo(inOrder);
     }
 
@@ -97,7 +110,8 @@ class WorkloadTest {
     void rejectsUnreachableMeanAndUnknownHandler() {
         assertThatThrownBy(() -> new Workload(ProfileReader.readPackaged("small", Map.of("traffic.calls.mean", "3"))))
                 .hasMessageContaining("traffic.calls.mean 3.0 does not fit");
-        assertThatThrownBy(() -> new Workload(ProfileReader.readPackaged("small", Map.of("traffic.query_weights.checkout", "1"))))
+        assertThatThrownBy(() -> new Workload(
+                        ProfileReader.readPackaged("small", Map.of("traffic.query_weights.checkout", "1"))))
                 .hasMessage("traffic.query_weights names the unknown handler checkout");
     }
 
@@ -114,6 +128,9 @@ class WorkloadTest {
     }
 
     private static double computeTopShare(int keyCount, double exponent) {
-        return 1 / IntStream.rangeClosed(1, keyCount).mapToDouble(rank -> Math.pow(rank, -exponent)).sum();
+        return 1
+                / IntStream.rangeClosed(1, keyCount)
+                        .mapToDouble(rank -> Math.pow(rank, -exponent))
+                        .sum();
     }
 }

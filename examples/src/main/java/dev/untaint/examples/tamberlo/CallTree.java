@@ -18,8 +18,9 @@ public record CallTree(int size, int depth, int seed) {
 
     public CallTree {
         if (size < 1 || size > MAX_SIZE || depth < Math.min(size, 2)) {
-            throw new InvalidRequestException("call tree needs size in 1..%d and depth >= min(size, 2), but has size %d and depth %d"
-                    .formatted(MAX_SIZE, size, depth));
+            throw new InvalidRequestException(
+                    "call tree needs size in 1..%d and depth >= min(size, 2), but has size %d and depth %d"
+                            .formatted(MAX_SIZE, size, depth));
         }
         depth = Math.min(depth, size);
     }

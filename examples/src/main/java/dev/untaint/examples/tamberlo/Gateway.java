@@ -40,14 +40,20 @@ public final class Gateway {
     public static final CommandRef<Checkout, Object> CHECKOUT = declareCommand("checkout", Checkout.class);
     public static final CommandRef<Dispute, Object> OPEN_DISPUTE = declareCommand("open_dispute", Dispute.class);
     public static final CommandRef<NewShop, Object> OPEN_SHOP = declareCommand("open_shop", NewShop.class);
-    public static final CommandRef<ListingChange, Object> SAVE_LISTING = declareCommand("save_listing", ListingChange.class);
+    public static final CommandRef<ListingChange, Object> SAVE_LISTING =
+            declareCommand("save_listing", ListingChange.class);
     public static final CommandRef<Repricing, Object> REPRICE = declareCommand("reprice", Repricing.class);
-    public static final CommandRef<TextChange, Object> REQUEST_PAYOUT = declareCommand("request_payout", TextChange.class);
+    public static final CommandRef<TextChange, Object> REQUEST_PAYOUT =
+            declareCommand("request_payout", TextChange.class);
     public static final CommandRef<TextChange, Object> SET_ADDRESS = declareCommand("set_address", TextChange.class);
-    public static final CommandRef<NumberChange, Object> SET_PAYOUT_RATE = declareCommand("set_payout_rate", NumberChange.class);
-    public static final CommandRef<NumberChange, Object> GRANT_POINTS = declareCommand("grant_points", NumberChange.class);
-    public static final CommandRef<ConfigChange, Object> SET_SETTING = declareCommand("set_setting", ConfigChange.class);
-    public static final CommandRef<ConfigChange, Object> SAVE_CONFIG = declareCommand("save_config", ConfigChange.class);
+    public static final CommandRef<NumberChange, Object> SET_PAYOUT_RATE =
+            declareCommand("set_payout_rate", NumberChange.class);
+    public static final CommandRef<NumberChange, Object> GRANT_POINTS =
+            declareCommand("grant_points", NumberChange.class);
+    public static final CommandRef<ConfigChange, Object> SET_SETTING =
+            declareCommand("set_setting", ConfigChange.class);
+    public static final CommandRef<ConfigChange, Object> SAVE_CONFIG =
+            declareCommand("save_config", ConfigChange.class);
 
     private static final Field<Long> SUSPENDED = Field.int64("suspended");
 
@@ -74,16 +80,23 @@ public final class Gateway {
         routeQuery(VIEW_ACCOUNT, (calls, user, view) -> addAccountCalls(calls, view.id()));
         routeQuery(VIEW_DASHBOARD, (calls, user, view) -> addDashboardCalls(calls, view.id()));
 
-        routeCommand(CHECKOUT, (calls, user, checkout) ->
-                calls.add(Order.CHECKOUT, checkout.order(), new Order.Purchase(user, checkout.listing())));
+        routeCommand(
+                CHECKOUT,
+                (calls, user, checkout) ->
+                        calls.add(Order.CHECKOUT, checkout.order(), new Order.Purchase(user, checkout.listing())));
         routeCommand(OPEN_DISPUTE, (calls, user, dispute) -> calls.add(Order.OPEN_DISPUTE, dispute.id(), user));
         routeCommand(OPEN_SHOP, (calls, user, request) -> calls.add(Seller.OPEN_SHOP, user, request.shop()));
-        routeCommand(SAVE_LISTING, (calls, user, change) ->
-                calls.add(Catalog.SAVE_LISTING, change.listing().id(), change.listing()));
+        routeCommand(
+                SAVE_LISTING,
+                (calls, user, change) ->
+                        calls.add(Catalog.SAVE_LISTING, change.listing().id(), change.listing()));
         routeCommand(REPRICE, (calls, user, request) -> calls.add(Pricing.REPRICE, user, request.listings()));
-        routeCommand(REQUEST_PAYOUT, (calls, user, request) -> calls.add(Payout.PAY_BALANCE, request.id(), request.text()));
+        routeCommand(
+                REQUEST_PAYOUT, (calls, user, request) -> calls.add(Payout.PAY_BALANCE, request.id(), request.text()));
         routeCommand(SET_ADDRESS, (calls, user, change) -> calls.add(Seller.SET_ADDRESS, change.id(), change.text()));
-        routeCommand(SET_PAYOUT_RATE, (calls, user, change) -> calls.add(Seller.SET_PAYOUT_RATE, change.id(), change.number()));
+        routeCommand(
+                SET_PAYOUT_RATE,
+                (calls, user, change) -> calls.add(Seller.SET_PAYOUT_RATE, change.id(), change.number()));
         routeCommand(GRANT_POINTS, (calls, user, grant) -> calls.add(Loyalty.GRANT_POINTS, grant.id(), grant.number()));
         routeCommand(SET_SETTING, (calls, user, change) -> calls.add(Config.SET_SETTING, Config.KEY, change.setting()));
         routeCommand(SAVE_CONFIG, (calls, user, change) -> calls.add(Config.SAVE_ALL, Config.KEY, change.setting()));
@@ -113,7 +126,8 @@ public final class Gateway {
         service.query(handler, body, PUBLIC);
     }
 
-    private <R extends Requests.Request> void routeCommand(CommandRef<R, Object> handler, Route<ParallelCalls, R> route) {
+    private <R extends Requests.Request> void routeCommand(
+            CommandRef<R, Object> handler, Route<ParallelCalls, R> route) {
         CommandHandler<R, Object> body = (context, request) -> {
             ParallelCalls calls = context.parallel();
             supporting.addCommandCalls(calls, request.envelope().tree());

@@ -34,7 +34,6 @@ public final class Ledger {
     private static final CommandRef<Long, Void> COUNT_FEE = CommandRef.of(NAME, "count_fee", Long.class);
     private static final Field<Long> SETTLED_RATE = Field.int64("settled_rate");
     private static final Field<String> LAST_PAYEE = Field.string("last_payee");
-    
 
     /** The settlement itself, and its tax, fraud and analytics calls. */
     private static final int SETTLEMENT_TREE_SIZE = 4;
@@ -74,7 +73,8 @@ public final class Ledger {
         calls.add(COUNT_FEE, PLATFORM_KEY, feeCents);
         calls.add(Pricing.RECORD_SALE, sale.seller(), proceedsCents);
         calls.add(Notification.ANNOUNCE_SALE, sale.seller(), proceedsCents);
-        supporting.addCommandCalls(calls, new CallTree(SETTLEMENT_TREE_SIZE, 2, context.key().hashCode()));
+        supporting.addCommandCalls(
+                calls, new CallTree(SETTLEMENT_TREE_SIZE, 2, context.key().hashCode()));
         calls.join();
     }
 

@@ -12,7 +12,8 @@ import java.time.Duration;
 final class Order {
     static final String NAME = "order";
 
-    static final CommandRef<Purchase, Receipt> CHECKOUT = CommandRef.of(NAME, "checkout", Purchase.class, Receipt.class);
+    static final CommandRef<Purchase, Receipt> CHECKOUT =
+            CommandRef.of(NAME, "checkout", Purchase.class, Receipt.class);
     static final CommandRef<String, Void> OPEN_DISPUTE = CommandRef.of(NAME, "open_dispute", String.class);
 
     private static final Field<String> BUYER = Field.string("buyer");
@@ -49,6 +50,8 @@ final class Order {
     private static void openDispute(CommandContext context, String buyer) {
         long windowDays = context.call(Config.GET_SETTING, Config.KEY, Config.DISPUTE_WINDOW_DAYS.name());
         context.set(BUYER, buyer);
-        context.set(DUE_EPOCH_SECONDS, context.now().plus(Duration.ofDays(windowDays)).getEpochSecond());
+        context.set(
+                DUE_EPOCH_SECONDS,
+                context.now().plus(Duration.ofDays(windowDays)).getEpochSecond());
     }
 }

@@ -55,7 +55,9 @@ final class SupportingServices {
     }
 
     List<Service.Builder> define() {
-        return names.stream().map(name -> addHandlers(Service.named(name), name)).toList();
+        return names.stream()
+                .map(name -> addHandlers(Service.named(name), name))
+                .toList();
     }
 
     Service.Builder addFallbackHandlers(Service.Builder catalog) {

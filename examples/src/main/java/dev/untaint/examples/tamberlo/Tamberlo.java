@@ -61,7 +61,8 @@ public final class Tamberlo implements Application {
         builders.addAll(supporting.define());
         List<String> names = getServiceNames(builders.size());
         return IntStream.range(0, builders.size())
-                .mapToObj(index -> Audit.addHandler(names.get(index), builders.get(index)).build())
+                .mapToObj(index ->
+                        Audit.addHandler(names.get(index), builders.get(index)).build())
                 .toList();
     }
 }
