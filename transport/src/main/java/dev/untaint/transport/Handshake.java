@@ -8,7 +8,7 @@ import java.nio.charset.StandardCharsets;
  * The payload of a connection's first frame.
  *
  * <pre>
- * | protocol version: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | cluster id: UTF-8 |
+ * | version: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | cluster id: UTF-8 |
  * </pre>
  *
  * @param incarnation random per process

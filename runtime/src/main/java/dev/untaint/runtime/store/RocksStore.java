@@ -179,7 +179,7 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
-    private <T extends @Nullable Object> T access(DatabaseAction<T> action) {
+    private byte @Nullable [] access(DatabaseAction action) {
         lock.readLock().lock();
         try {
             if (closed) {
@@ -226,8 +226,8 @@ public final class RocksStore implements Store, AutoCloseable {
         return null;
     }
 
-    private interface DatabaseAction<T extends @Nullable Object> {
-        /** {@code database} is null while the store is empty. */
-        T run(@Nullable RocksDB database) throws RocksDBException;
+    private interface DatabaseAction {
+        /** Returns the value that was read, if any. {@code database} is null while the store is empty. */
+        byte @Nullable [] run(@Nullable RocksDB database) throws RocksDBException;
     }
 }
