@@ -132,6 +132,10 @@ public final class RecordView {
         return new RequestInfo(requestId, parentId, principal.toString(), getTraceId());
     }
 
+    public int getOpCount() {
+        return opCount;
+    }
+
     /** Returns the view's one cursor, before the first operation. Records of other types have no operations. */
     public OpCursor rewindOps() {
         reader.seek(opsPosition);

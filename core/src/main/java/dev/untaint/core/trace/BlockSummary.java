@@ -1,0 +1,93 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.record.Value;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect of an {@link EventBlock} on the clean value, for any state at its start. When a member's add is removed
+ * from a counter, each later block then costs a constant time, whatever its size. Immutable after construction.
+ */
+final class BlockSummary {
+    /** Larger operands and sums are folded event by event, so no arithmetic here overflows. */
+    private static final long MAX_MAGNITUDE = 1L << 60;
+
+    /** The block has a surviving get or put, or a compensation. Its fold finds a member, or ends the difference. */
+    private boolean requiresFold;
+
+    private boolean requiresSymbolic;
+    private boolean requiresInteger;
+    private long deltaSum;
+    /** The clean values at the start for which every surviving add applies and every at_least keeps its result. */
+    private long minEntry = -MAX_MAGNITUDE;
+
+    private long maxEntry = MAX_MAGNITUDE;
+    private long cause;
+    private int skippedEpoch;
+
+    /** Requires that {@code block} has been folded completely, from an initialized state. */
+    BlockSummary(EventBlock block) {
+        FoldState state = Objects.requireNonNull(block.entry).copy();
+        for (int index = 0; index < block.size() && !requiresFold; index++) {
+            if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
+                addSurvivingEvent(block.getKind(index), block.getOperand(index), state.getReal());
+            } else {
+                addRemovedEvent(block, index);
+            }
+            block.applyStep(index, index + 1, state);
+        }
+    }
+
+    /** Returns the state after the block, or null if only a fold of its events can tell. */
+    @Nullable
+    FoldState apply(FoldState entry, Value realAfter) {
+        if (requiresFold || (entry.isSymbolic() ? requiresInteger : requiresSymbolic)) {
+            return null;
+        }
+        FoldState exit = entry.copy();
+        if (requiresInteger) {
+            if (!(entry.getClean() instanceof Value.Int(long value)) || value < minEntry || value > maxEntry) {
+                return null;
+            }
+            exit.setClean(new Value.Int(value + deltaSum));
+        }
+        exit.skipWrite(cause, skippedEpoch, realAfter);
+        return exit;
+    }
+
+    private void addSurvivingEvent(EventBlock.Kind kind, long operand, Value real) {
+        switch (kind) {
+            case GET, PUT, COMPENSATION -> requiresFold = true;
+            case APPLY -> requiresSymbolic = true;
+            case ADD -> {
+                requiresInteger = true;
+                deltaSum += operand;
+            }
+            case AT_LEAST -> {
+                requiresInteger = true;
+                if (real.isAtLeast(operand)) {
+                    minEntry = Math.max(minEntry, operand - deltaSum);
+                } else {
+                    maxEntry = Math.min(maxEntry, operand - deltaSum - 1);
+                }
+            }
+        }
+        requiresFold |= isLarge(operand) || isLarge(deltaSum);
+    }
+
+    private void addRemovedEvent(EventBlock block, int index) {
+        EventBlock.Kind kind = block.getKind(index);
+        if (kind == EventBlock.Kind.GET || kind == EventBlock.Kind.AT_LEAST) {
+            return;
+        }
+        skippedEpoch = Math.max(skippedEpoch, block.getRemovalEpoch(index));
+        if (block.getRemovalEpoch(index) == FoldState.CURRENT_EPOCH) {
+            cause = block.getRequestId(index);
+            requiresSymbolic |= kind == EventBlock.Kind.APPLY;
+        }
+    }
+
+    private static boolean isLarge(long value) {
+        return value < -MAX_MAGNITUDE || value > MAX_MAGNITUDE;
+    }
+}

@@ -1,0 +1,265 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.trace.FieldTable.Column;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The compensations of one partition, and which of them each shard's feed lacks. A field that changes again before it
+ * is sent is queued once. One thread changes compensations; between such phases, one thread per shard may write chunks.
+ */
+final class Compensations {
+    private static final int COMPENSATION_TAG = FeedItem.Compensation.class.getAnnotation(Tag.class).value();
+    private static final Codec<Value> VALUE_CODEC = Codecs.get(Value.class);
+    private static final Codec<List<FeedItem.OperationCall>> OPERATIONS_CODEC =
+            Codecs.createListCodec(Codecs.get(FeedItem.OperationCall.class));
+
+    // FEED_STATE is the shard id and these flags.
+    private static final long SHARD_MASK = NodeIds.MAX_SHARDS - 1;
+    private static final long DIRTY = 1L << 16;
+    /** The compensation is a list of operations, which is read from the retained timeline in parts. */
+    private static final long IN_TIMELINE = 1L << 17;
+
+    private static final long QUEUED = 1L << 18;
+    /** The feed has a compensation of the field, so one that is no longer needed must be withdrawn. */
+    private static final long SENT = 1L << 19;
+    /** The shard's stream has the compensation of the committed repair. */
+    private static final long APPLIED = 1L << 20;
+
+    /** This partition's part of one shard's feed. */
+    private static final class ShardQueue {
+        final IntArrayFIFOQueue rows = new IntArrayFIFOQueue();
+        /** Fields whose key has moved to another shard since they were sent. */
+        final IntArrayFIFOQueue movedRows = new IntArrayFIFOQueue();
+
+        long dirtyCount;
+    }
+
+    private final FieldTable table;
+    private final FieldQueue foldQueue;
+    private final Int2ObjectOpenHashMap<Timeline> timelines;
+    private final Int2ObjectOpenHashMap<ShardQueue> queues = new Int2ObjectOpenHashMap<>();
+    /** Each compensation's encoding after its key and field. */
+    private final ByteArena encodings = new ByteArena();
+
+    private final ByteWriter writer = new ByteWriter();
+    private long dirtyCount;
+
+    Compensations(FieldTable table, FieldQueue foldQueue, Int2ObjectOpenHashMap<Timeline> timelines) {
+        this.table = table;
+        this.foldQueue = foldQueue;
+        this.timelines = timelines;
+    }
+
+    boolean isDirty(int row) {
+        return hasFlag(row, DIRTY);
+    }
+
+    long getDirtyCount() {
+        return dirtyCount;
+    }
+
+    /** Takes the result of a complete fold. */
+    void update(int row, Timeline timeline, boolean isRetained) {
+        FoldState state = timeline.getResumeState();
+        boolean wasDirty = isDirty(row);
+        setDirty(row, false);
+        if (!state.isDirty()) {
+            timeline.sentEndOffset = 0;
+            if (wasDirty) {
+                enqueue(row);
+            }
+            return;
+        }
+        boolean changed = moveTo(row, timeline.getShardId()) || !wasDirty || hasFlag(row, IN_TIMELINE);
+        setDirty(row, true);
+        setFlag(row, IN_TIMELINE, isRetained && state.isSymbolic());
+        if (hasFlag(row, IN_TIMELINE)) {
+            changed = true;
+        } else {
+            timeline.sentEndOffset = 0;
+            changed |= storeEncoding(row, timeline, state);
+        }
+        if (changed) {
+            enqueue(row);
+        }
+    }
+
+    void markApplied(int row) {
+        setFlag(row, APPLIED, true);
+    }
+
+    /** Queues every compensation of the shards whose feeds start again. */
+    void restartFeeds(BitSet shardIds) {
+        for (int shardId = shardIds.nextSetBit(0); shardId >= 0; shardId = shardIds.nextSetBit(shardId + 1)) {
+            ShardQueue queue = queues.get(shardId);
+            if (queue != null) {
+                queue.rows.clear();
+                queue.movedRows.clear();
+            }
+        }
+        for (int row = 0; row < table.getFieldCount(); row++) {
+            if (shardIds.get(getShardId(row))) {
+                setFlag(row, SENT | QUEUED, false);
+                if (isDirty(row)) {
+                    enqueue(row);
+                }
+            }
+        }
+    }
+
+    /** Adds the shards that have a compensation, and those that have unsent items. */
+    void collectShards(BitSet shardsWithWork, BitSet unsentFeeds) {
+        queues.int2ObjectEntrySet().fastForEach(entry -> {
+            ShardQueue queue = entry.getValue();
+            if (queue.dirtyCount > 0) {
+                shardsWithWork.set(entry.getIntKey());
+            }
+            if (!queue.rows.isEmpty() || !queue.movedRows.isEmpty()) {
+                unsentFeeds.set(entry.getIntKey());
+            }
+        });
+    }
+
+    int getQueuedCount(int shardId) {
+        ShardQueue queue = queues.get(shardId);
+        return queue == null ? 0 : queue.rows.size();
+    }
+
+    /** Moves unsent items of one shard into {@code chunk}, until it is full. */
+    void writeItems(int shardId, ChunkWriter chunk) {
+        ShardQueue queue = queues.get(shardId);
+        if (queue == null) {
+            return;
+        }
+        while (chunk.getRemainingBytes() > 0 && !queue.movedRows.isEmpty()) {
+            chunk.addItem(createWithdrawal(queue.movedRows.dequeueInt()));
+        }
+        while (chunk.getRemainingBytes() > 0 && !queue.rows.isEmpty()) {
+            int row = queue.rows.dequeueInt();
+            if (getShardId(row) == shardId && hasFlag(row, QUEUED)) {
+                setFlag(row, QUEUED, false);
+                writeItem(row, chunk);
+            }
+        }
+    }
+
+    long getAllocatedBytes() {
+        return encodings.getAllocatedBytes() + dirtyCount * Long.BYTES;
+    }
+
+    private void writeItem(int row, ChunkWriter chunk) {
+        if (!isDirty(row) || hasFlag(row, APPLIED)) {
+            if (hasFlag(row, SENT) && !hasFlag(row, APPLIED)) {
+                chunk.addItem(createWithdrawal(row));
+            }
+            setFlag(row, SENT, false);
+        } else if (!hasFlag(row, IN_TIMELINE)) {
+            ByteWriter item = chunk.startItem();
+            item.writeByte(COMPENSATION_TAG);
+            table.writeNames(row, item);
+            encodings.copyTo(table.get(row, Column.COMPENSATION_ADDRESS), item);
+            setFlag(row, SENT, true);
+        } else if (!foldQueue.contains(row)) {
+            // A field that waits for a fold is queued again when that completes.
+            writeOperations(row, timelines.get(row), chunk);
+        }
+    }
+
+    private void writeOperations(int row, Timeline timeline, ChunkWriter chunk) {
+        FoldState state = timeline.getResumeState();
+        boolean extendsFeed = hasFlag(row, SENT) && state.getSymbolicOffset() < timeline.sentEndOffset;
+        List<FeedItem.OperationCall> operations = new ArrayList<>();
+        timeline.sentEndOffset = timeline.collectOperations(
+                extendsFeed ? timeline.sentEndOffset : state.getSymbolicOffset(),
+                chunk.getRemainingBytes(),
+                operations);
+        String key = timeline.name.getKey();
+        String field = timeline.name.getField();
+        chunk.addItem(
+                extendsFeed
+                        ? new FeedItem.Extension(key, field, timeline.getVersion(), operations)
+                        : new FeedItem.Compensation(key, field, timeline.getVersion(), state.getClean(), operations));
+        setFlag(row, SENT, true);
+        if (timeline.sentEndOffset < timeline.getResumeOffset()) {
+            enqueue(row);
+        }
+    }
+
+    private FeedItem createWithdrawal(int row) {
+        FieldName name = table.getName(row);
+        return new FeedItem.Withdrawal(name.getKey(), name.getField());
+    }
+
+    /** Returns whether the encoding has changed. */
+    private boolean storeEncoding(int row, Timeline timeline, FoldState state) {
+        List<FeedItem.OperationCall> operations = new ArrayList<>();
+        if (state.isSymbolic()) {
+            timeline.collectOperations(state.getSymbolicOffset(), Long.MAX_VALUE, operations);
+        }
+        writer.clear();
+        writer.writeSigned(timeline.getVersion());
+        VALUE_CODEC.write(writer, state.getClean());
+        OPERATIONS_CODEC.write(writer, operations);
+        long address = table.get(row, Column.COMPENSATION_ADDRESS);
+        if (address != ByteArena.NONE && encodings.contentEquals(address, writer.getArray(), writer.size())) {
+            return false;
+        }
+        table.set(row, Column.COMPENSATION_ADDRESS, encodings.replace(address, writer.getArray(), writer.size()));
+        return true;
+    }
+
+    /** Returns whether the field was on another shard. */
+    private boolean moveTo(int row, int shardId) {
+        if (shardId == getShardId(row)) {
+            return false;
+        }
+        if (hasFlag(row, SENT)) {
+            getQueue(row).movedRows.enqueue(row);
+        }
+        table.set(row, Column.FEED_STATE, (table.get(row, Column.FEED_STATE) & APPLIED) | shardId);
+        return true;
+    }
+
+    private void setDirty(int row, boolean dirty) {
+        if (dirty != isDirty(row)) {
+            setFlag(row, DIRTY, dirty);
+            getQueue(row).dirtyCount += dirty ? 1 : -1;
+            dirtyCount += dirty ? 1 : -1;
+        }
+    }
+
+    private void enqueue(int row) {
+        if (!hasFlag(row, QUEUED)) {
+            setFlag(row, QUEUED, true);
+            getQueue(row).rows.enqueue(row);
+        }
+    }
+
+    private ShardQueue getQueue(int row) {
+        return queues.computeIfAbsent(getShardId(row), _ -> new ShardQueue());
+    }
+
+    private int getShardId(int row) {
+        return (int) (table.get(row, Column.FEED_STATE) & SHARD_MASK);
+    }
+
+    private boolean hasFlag(int row, long flag) {
+        return (table.get(row, Column.FEED_STATE) & flag) != 0;
+    }
+
+    private void setFlag(int row, long flags, boolean value) {
+        long state = table.get(row, Column.FEED_STATE);
+        table.set(row, Column.FEED_STATE, value ? state | flags : state & ~flags);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.repair.FeedItem;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The effects that one task found, encoded as feed items. Not thread-safe. */
+final class EffectBuffer {
+    /** Receives one effect. The {@code item} is valid during the call. */
+    interface Visitor {
+        void visit(int shardId, long effectId, byte[] item);
+    }
+
+    private final IntArrayList shardIds = new IntArrayList();
+    private final LongArrayList effectIds = new LongArrayList();
+    private final List<byte[]> items = new ArrayList<>();
+    private final ByteWriter writer = new ByteWriter();
+
+    void add(int shardId, long requestId, Op.Emit emit) {
+        writer.clear();
+        ChunkWriter.ITEM_CODEC.write(
+                writer, new FeedItem.MemberEffect(emit.effectId(), requestId, emit.type(), emit.payload()));
+        shardIds.add(shardId);
+        effectIds.add(emit.effectId());
+        items.add(writer.toByteArray());
+    }
+
+    void drain(Visitor visitor) {
+        for (int index = 0; index < items.size(); index++) {
+            visitor.visit(shardIds.getInt(index), effectIds.getLong(index), items.get(index));
+        }
+        shardIds.clear();
+        effectIds.clear();
+        items.clear();
+    }
+}

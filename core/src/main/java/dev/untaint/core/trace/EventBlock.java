@@ -1,0 +1,261 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations on one field within a range of offsets, and the result of their last fold. The events of one step are
+ * adjacent and share their offset. Not thread-safe.
+ */
+final class EventBlock {
+    /** A get_all is a GET here. */
+    enum Kind {
+        GET,
+        AT_LEAST,
+        ADD,
+        PUT,
+        APPLY,
+        COMPENSATION
+    }
+
+    static final int NO_SHARD = -1;
+
+    private record Application(FeedItem.OperationCall call, Value after) {}
+
+    private static final Kind[] KINDS = Kind.values();
+    private static final Object[] NO_PAYLOADS = {};
+    private static final int OFFSET = 0;
+    private static final int REQUEST_ID = 1;
+    /** A threshold, a delta, the integer of a put, or the epoch of a compensation. */
+    private static final int OPERAND = 2;
+    /** The removal epoch, shifted left, and the kind. */
+    private static final int HEADER = 3;
+
+    private static final int STRIDE = 4;
+    private static final int OVERHEAD_BYTES = 320;
+    private static final int PAYLOAD_OVERHEAD_BYTES = 64;
+
+    final long fromOffset;
+    long toOffset;
+    int lastShardId = NO_SHARD;
+    /** The position of the last write or compensation, or 0. */
+    long lastWritePosition;
+
+    /** The state at fromOffset in the last fold. */
+    @Nullable
+    FoldState entry;
+    /** The state at toOffset, or null if the events have changed since the last complete fold. */
+    @Nullable
+    FoldState exit;
+
+    private @Nullable BlockSummary summary;
+    private long[] events;
+    /** Values other than integers, and operations. A counter has none, so its events are no objects. */
+    private @Nullable Object[] payloads = NO_PAYLOADS;
+
+    private @Nullable Value firstBefore;
+    private int size;
+    private long payloadBytes;
+
+    EventBlock(long fromOffset, int capacity) {
+        this.fromOffset = fromOffset;
+        this.toOffset = fromOffset;
+        this.events = new long[capacity * STRIDE];
+    }
+
+    int size() {
+        return size;
+    }
+
+    long getOffset(int index) {
+        return events[index * STRIDE + OFFSET];
+    }
+
+    long getRequestId(int index) {
+        return events[index * STRIDE + REQUEST_ID];
+    }
+
+    long getOperand(int index) {
+        return events[index * STRIDE + OPERAND];
+    }
+
+    Kind getKind(int index) {
+        return KINDS[(int) events[index * STRIDE + HEADER] & 0xFF];
+    }
+
+    int getRemovalEpoch(int index) {
+        return (int) (events[index * STRIDE + HEADER] >>> Byte.SIZE);
+    }
+
+    FeedItem.OperationCall getOperationCall(int index) {
+        return getApplication(index).call();
+    }
+
+    /** Returns the index after the last event of the step that has the event at {@code index}. */
+    int findStepEnd(int index) {
+        int end = index + 1;
+        while (end < size && getOffset(end) == getOffset(index)) {
+            end++;
+        }
+        return end;
+    }
+
+    /** Returns the index of the first event at or after {@code offset}, or the size. */
+    int findIndex(long offset) {
+        int low = 0;
+        int high = size;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getOffset(middle) < offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    BlockSummary getSummary() {
+        if (summary == null) {
+            summary = new BlockSummary(this);
+        }
+        return summary;
+    }
+
+    long getAllocatedBytes() {
+        return OVERHEAD_BYTES + (long) events.length * Long.BYTES + payloadBytes;
+    }
+
+    void invalidate() {
+        exit = null;
+        summary = null;
+    }
+
+    /** Marks the step whose first event is at {@code start} as a member's. */
+    void removeStep(int start) {
+        for (int index = findStepEnd(start) - 1; index >= start; index--) {
+            setHeader(index, getKind(index), FoldState.CURRENT_EPOCH);
+        }
+        invalidate();
+    }
+
+    void addOp(long offset, long requestId, int removalEpoch, Op op) {
+        if (firstBefore == null && op instanceof Op.Write write) {
+            firstBefore = write.before();
+        }
+        switch (op) {
+            case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, removalEpoch, Kind.GET, 0);
+            case Op.AtLeast atLeast -> addEvent(offset, requestId, removalEpoch, Kind.AT_LEAST, atLeast.threshold());
+            case Op.Add add -> addEvent(offset, requestId, removalEpoch, Kind.ADD, add.delta());
+            case Op.Put(_, _, Value.Int(long value)) -> addEvent(offset, requestId, removalEpoch, Kind.PUT, value);
+            case Op.Put put -> {
+                addEvent(offset, requestId, removalEpoch, Kind.PUT, 0);
+                setLastPayload(put.after(), getValueBytes(put.after()));
+            }
+            case Op.Apply apply -> {
+                addEvent(offset, requestId, removalEpoch, Kind.APPLY, 0);
+                setLastPayload(
+                        new Application(new FeedItem.OperationCall(apply.operation(), apply.argument()), apply.after()),
+                        PAYLOAD_OVERHEAD_BYTES + getValueBytes(apply.argument()) + getValueBytes(apply.after()));
+            }
+            case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
+        }
+    }
+
+    void addCompensation(long offset, int epoch, Op.Write change) {
+        firstBefore = firstBefore == null ? change.before() : firstBefore;
+        addEvent(offset, Ids.NONE, FoldState.SURVIVES, Kind.COMPENSATION, epoch);
+        setLastPayload(change.after(), getValueBytes(change.after()));
+    }
+
+    /** Returns whether the step of the events from {@code start} to {@code end} observes a difference if it survives. */
+    boolean observesDifference(int start, int end, FoldState before) {
+        FoldState state = end - start == 1 ? before : before.copy();
+        for (int index = start; index < end; index++) {
+            boolean differs =
+                    switch (getKind(index)) {
+                        case GET -> state.isDirty();
+                        case AT_LEAST -> state.changesAtLeast(getOperand(index));
+                        case ADD -> state.changesAdd(getOperand(index));
+                        case PUT, APPLY, COMPENSATION -> false;
+                    };
+            if (differs) {
+                return true;
+            }
+            if (index + 1 < end) {
+                applyEvent(index, FoldState.SURVIVES, state);
+            }
+        }
+        return false;
+    }
+
+    void applyStep(int start, int end, FoldState state) {
+        for (int index = start; index < end; index++) {
+            applyEvent(index, getRemovalEpoch(index), state);
+        }
+    }
+
+    private void applyEvent(int index, int removalEpoch, FoldState state) {
+        Kind kind = getKind(index);
+        if (kind == Kind.GET || kind == Kind.AT_LEAST) {
+            return;
+        }
+        if (!state.isInitialized()) {
+            state.initialize(Objects.requireNonNull(firstBefore));
+        }
+        if (removalEpoch == FoldState.SURVIVES) {
+            switch (kind) {
+                case ADD -> state.add(getOperand(index));
+                case APPLY -> state.applyOperation(getOffset(index), getApplication(index).after());
+                case COMPENSATION -> state.compensate((int) getOperand(index), getValue(index));
+                default -> state.put(getValue(index));
+            }
+        } else if (kind == Kind.APPLY) {
+            state.skipOperation(getOffset(index), getRequestId(index), removalEpoch, getApplication(index).after());
+        } else {
+            Value after = kind == Kind.ADD ? state.getRealSum(getOperand(index)) : getValue(index);
+            state.skipWrite(getRequestId(index), removalEpoch, after);
+        }
+    }
+
+    private Value getValue(int index) {
+        return index < payloads.length && payloads[index] instanceof Value value
+                ? value
+                : new Value.Int(getOperand(index));
+    }
+
+    private Application getApplication(int index) {
+        return (Application) Objects.requireNonNull(payloads[index]);
+    }
+
+    private void addEvent(long offset, long requestId, int removalEpoch, Kind kind, long operand) {
+        if (size * STRIDE == events.length) {
+            events = Arrays.copyOf(events, (size + size / 2 + 2) * STRIDE);
+        }
+        events[size * STRIDE + OFFSET] = offset;
+        events[size * STRIDE + REQUEST_ID] = requestId;
+        events[size * STRIDE + OPERAND] = operand;
+        setHeader(size++, kind, removalEpoch);
+    }
+
+    private void setHeader(int index, Kind kind, int removalEpoch) {
+        events[index * STRIDE + HEADER] = (long) removalEpoch << Byte.SIZE | kind.ordinal();
+    }
+
+    private void setLastPayload(Object payload, int byteCount) {
+        if (payloads.length < size) {
+            payloads = Arrays.copyOf(payloads, events.length / STRIDE);
+        }
+        payloads[size - 1] = payload;
+        payloadBytes += byteCount;
+    }
+
+    static int getValueBytes(Value value) {
+        return PAYLOAD_OVERHEAD_BYTES + (value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OpCursor;
+import dev.untaint.core.record.RecordView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the operations on a field from the history into {@link EventBlock}s. One thread uses it at a time. */
+final class EventLoader {
+    final HistoryReader reader;
+
+    private final TraceContext context;
+    private final LargeRecordCache largeRecords = new LargeRecordCache();
+    private final List<Op> ops = new ArrayList<>();
+
+    EventLoader(TraceContext context) {
+        this.context = context;
+        this.reader = context.history.createReader();
+    }
+
+    /**
+     * Replaces {@code offsets} with the first {@code maxCount} offsets of the field in a range.
+     *
+     * @return the offset up to which they are complete
+     */
+    long findOffsets(FieldName name, long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
+        offsets.clear();
+        reader.findOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, maxCount, offsets);
+        return offsets.size() < maxCount ? toOffset : offsets.getLong(maxCount - 1) + 1;
+    }
+
+    /** Returns the record at {@code offset}, or null if it has expired, or belongs to a key with a colliding term. */
+    @Nullable
+    RecordView readKeyRecord(FieldName name, long offset) {
+        RecordView record = reader.read(offset);
+        boolean matches = record != null
+                && record.getKey().contentEquals(name.key)
+                && context.getServiceHash(reader.getShardId()) == name.serviceHash;
+        return matches ? record : null;
+    }
+
+    /** Appends the events of the record at {@code offset}. The reads of removed requests are omitted, unless asked for. */
+    void loadRecord(FieldName name, long offset, boolean includesRemovedReads, EventBlock block) {
+        RecordView record = readKeyRecord(name, offset);
+        if (record == null) {
+            return;
+        }
+        findOps(name, offset, record);
+        long requestId = record.getRequestId();
+        int removalEpoch = record.isStep() ? context.findRemovalEpoch(requestId, offset) : FoldState.SURVIVES;
+        for (int index = 0; index < ops.size(); index++) {
+            Op op = ops.get(index);
+            block.lastShardId = reader.getShardId();
+            if (op instanceof Op.Write write) {
+                block.lastWritePosition = reader.getPosition();
+                if (record.isCompensated()) {
+                    block.addCompensation(offset, record.getEpoch(), write);
+                } else {
+                    block.addOp(offset, requestId, removalEpoch, op);
+                }
+            } else if (removalEpoch == FoldState.SURVIVES || includesRemovedReads) {
+                block.addOp(offset, requestId, removalEpoch, op);
+            }
+        }
+    }
+
+    void clearCache() {
+        largeRecords.clear();
+    }
+
+    private void findOps(FieldName name, long offset, RecordView record) {
+        ops.clear();
+        if (record.getOpCount() >= LargeRecordCache.MIN_OP_COUNT) {
+            largeRecords.findOps(offset, record, name.getField(), ops);
+            return;
+        }
+        for (OpCursor op = record.rewindOps(); op.next(); ) {
+            if (op.getKind() == OpCursor.Kind.GET_ALL
+                    || (op.getKind().hasField() && op.getField().contentEquals(name.field))) {
+                ops.add(op.decode());
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.OpCursor;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StreamRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the chunks of all shards' feeds from compensations and members' effects. Only the tracer's thread calls it. */
+final class Feeds {
+    private static final int MAX_REPAIR_RECORDS_PER_CALL = 16_384;
+    private static final int CHUNKS_PER_THREAD = 16;
+    /** Sending this many items costs about one unit of work. */
+    private static final int ITEMS_PER_UNIT = 8;
+
+    /** The members' effects on one shard. */
+    private static final class ShardEffects {
+        final LongArrayList effectIds = new LongArrayList();
+        final LongArrayList addresses = new LongArrayList();
+        int sentCount;
+    }
+
+    private final TraceContext context;
+    private final Workers workers;
+    private final Partitions partitions;
+    private final Int2ObjectOpenHashMap<ShardEffects> effectsByShard = new Int2ObjectOpenHashMap<>();
+    private final ByteArena effectItems = new ByteArena();
+    private final RequestSet resolvedEffectIds = new RequestSet();
+    /** The shards that have been given a chunk since their feed started. */
+    private final BitSet startedFeeds = new BitSet();
+
+    private long effectCount;
+    private long repairOffset;
+    private int lastShardId = -1;
+
+    Feeds(TraceContext context, Workers workers, Partitions partitions) {
+        this.context = context;
+        this.workers = workers;
+        this.partitions = partitions;
+    }
+
+    void addEffects(EffectBuffer buffer) {
+        buffer.drain((shardId, effectId, item) -> {
+            ShardEffects effects = effectsByShard.computeIfAbsent(shardId, _ -> new ShardEffects());
+            effects.effectIds.add(effectId);
+            effects.addresses.add(effectItems.add(item, item.length));
+            effectCount++;
+        });
+    }
+
+    long getEffectCount() {
+        return effectCount;
+    }
+
+    long getAllocatedBytes() {
+        return effectItems.getAllocatedBytes() + effectCount * 3 * Long.BYTES;
+    }
+
+    void restartFeeds(List<Integer> shardIds) {
+        BitSet restarted = new BitSet();
+        shardIds.forEach(restarted::set);
+        restarted.and(startedFeeds);
+        if (restarted.isEmpty()) {
+            return;
+        }
+        startedFeeds.andNot(restarted);
+        restarted.stream().mapToObj(effectsByShard::get).filter(Objects::nonNull).forEach(effects -> effects.sentCount = 0);
+        List<Partition> all = partitions.getAll();
+        long fieldCount = all.stream().mapToLong(partition -> partition.table.getFieldCount()).sum();
+        workers.runTasks(
+                all.size(), fieldCount / ITEMS_PER_UNIT, index -> all.get(index).compensations.restartFeeds(restarted));
+    }
+
+    /** Adds the shards that have a compensation or an effect, and those that have unsent items. */
+    void collectShards(BitSet shardsWithWork, BitSet unsentFeeds) {
+        partitions.getAll().forEach(partition -> partition.compensations.collectShards(shardsWithWork, unsentFeeds));
+        effectsByShard.int2ObjectEntrySet().fastForEach(entry -> {
+            shardsWithWork.set(entry.getIntKey());
+            if (entry.getValue().sentCount < entry.getValue().effectIds.size()) {
+                unsentFeeds.set(entry.getIntKey());
+            }
+        });
+    }
+
+    /**
+     * Reads the next records of the committed repair, and omits what they have dealt with from all later chunks. Every
+     * field must have been registered.
+     *
+     * @return whether all records before {@code repairEndOffset} have been read
+     */
+    boolean readRepairRecords(long repairEndOffset) {
+        repairOffset = Math.max(repairOffset, context.endOffset);
+        HistoryReader reader = context.history.createReader();
+        LongArrayList offsets = new LongArrayList();
+        long term = Terms.ofRepair(context.job.epoch());
+        reader.findOffsets(Index.REPAIR, term, false, repairOffset, repairEndOffset, MAX_REPAIR_RECORDS_PER_CALL, offsets);
+        for (int index = 0; index < offsets.size(); index++) {
+            RecordView record = reader.read(offsets.getLong(index));
+            if (record != null && record.isCompensated()) {
+                markApplied(context.getServiceHash(reader.getShardId()), record);
+            } else if (record != null && record.decode() instanceof StreamRecord.EffectResolved resolved) {
+                resolvedEffectIds.add(resolved.effectId());
+            }
+        }
+        boolean isComplete = offsets.size() < MAX_REPAIR_RECORDS_PER_CALL;
+        repairOffset = isComplete ? repairEndOffset : offsets.getLong(offsets.size() - 1) + 1;
+        return isComplete;
+    }
+
+    /** Returns at most one chunk for each shard. If one call cannot serve all, the next starts with the others. */
+    List<TraceOutput.Chunk> createChunks(BitSet readyShardIds) {
+        int[] shardIds = IntStream.concat(
+                        readyShardIds.stream().filter(shardId -> shardId > lastShardId),
+                        readyShardIds.stream().filter(shardId -> shardId <= lastShardId))
+                .limit((long) CHUNKS_PER_THREAD * workers.getParallelism())
+                .toArray();
+        long itemCount = 0;
+        for (int shardId : shardIds) {
+            startedFeeds.set(shardId);
+            lastShardId = shardId;
+            for (Partition partition : partitions.getAll()) {
+                itemCount += partition.compensations.getQueuedCount(shardId);
+            }
+        }
+        TraceOutput.@Nullable Chunk[] chunks = new TraceOutput.Chunk[shardIds.length];
+        workers.runTasks(
+                shardIds.length, itemCount / ITEMS_PER_UNIT, index -> chunks[index] = createChunk(shardIds[index]));
+        return Arrays.stream(chunks).filter(Objects::nonNull).toList();
+    }
+
+    private TraceOutput.@Nullable Chunk createChunk(int shardId) {
+        ChunkWriter chunk = new ChunkWriter();
+        ShardEffects effects = effectsByShard.get(shardId);
+        while (effects != null && effects.sentCount < effects.effectIds.size() && chunk.getRemainingBytes() > 0) {
+            int index = effects.sentCount++;
+            if (!resolvedEffectIds.contains(effects.effectIds.getLong(index))) {
+                effectItems.copyTo(effects.addresses.getLong(index), chunk.startItem());
+            }
+        }
+        for (Partition partition : partitions.getAll()) {
+            partition.compensations.writeItems(shardId, chunk);
+        }
+        return chunk.isEmpty() ? null : new TraceOutput.Chunk(shardId, chunk.toByteArray());
+    }
+
+    private void markApplied(long serviceHash, RecordView record) {
+        long keyTerm = Terms.ofKey(serviceHash, record.getKey());
+        Partition partition = partitions.find(keyTerm);
+        if (partition == null) {
+            return;
+        }
+        int keyRow = partition.table.findKey(keyTerm, serviceHash, record.getKey().toByteArray());
+        for (OpCursor change = record.rewindOps(); keyRow != NameTable.NOT_FOUND && change.next(); ) {
+            int row = partition.table.findField(keyRow, change.getField().toString());
+            if (row != NameTable.NOT_FOUND) {
+                partition.compensations.markApplied(row);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.ByteSlice;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The fields that members wrote within one partition, and their keys. A field is a row of about 90 bytes and its name,
+ * and is no object. Not thread-safe, except as {@link NameTable} allows.
+ */
+final class FieldTable {
+    /** The columns of a field. */
+    enum Column {
+        /** Where a fold starts: the first tainted write, or the clean offset before it. */
+        START_OFFSET,
+        LAST_TAINT_OFFSET,
+        /** The previous field of the key plus 1, and in the upper half the records read for transient timelines. */
+        LINK,
+        /** See {@link Compensations}. */
+        COMPENSATION_ADDRESS,
+        FEED_STATE
+    }
+
+    private static final int KEY_TERM = 0;
+    /** The last field of the key plus 1, and in the upper half its field count. */
+    private static final int KEY_LINK = 1;
+
+    private static final long UPPER_UNIT = 1L << Integer.SIZE;
+
+    private final NameTable keys = new NameTable(2);
+    private final NameTable fields = new NameTable(Column.values().length);
+
+    int getFieldCount() {
+        return fields.getRowCount();
+    }
+
+    int findKey(long keyTerm, long serviceHash, byte[] key) {
+        return keys.find(keyTerm, serviceHash, key);
+    }
+
+    int findOrAddKey(long keyTerm, long serviceHash, byte[] key) {
+        int keyRow = keys.findOrAdd(keyTerm, serviceHash, key);
+        keys.set(keyRow, KEY_TERM, keyTerm);
+        return keyRow;
+    }
+
+    int findField(int keyRow, String field) {
+        return fields.find(
+                Terms.ofField(keys.get(keyRow, KEY_TERM), field), keyRow, field.getBytes(StandardCharsets.UTF_8));
+    }
+
+    int findOrAddField(int keyRow, ByteSlice field) {
+        int fieldCount = getFieldCount();
+        int row = fields.findOrAdd(Terms.ofField(keys.get(keyRow, KEY_TERM), field), keyRow, field.toByteArray());
+        if (row == fieldCount) {
+            set(row, Column.START_OFFSET, Long.MAX_VALUE);
+            set(row, Column.LINK, getLastField(keyRow) + 1L);
+            keys.set(keyRow, KEY_LINK, (getKeyFieldCount(keyRow) + 1) * UPPER_UNIT + row + 1);
+        }
+        return row;
+    }
+
+    long get(int row, Column column) {
+        return fields.get(row, column.ordinal());
+    }
+
+    void set(int row, Column column, long value) {
+        fields.set(row, column.ordinal(), value);
+    }
+
+    int getKeyRow(int row) {
+        return (int) fields.getParent(row);
+    }
+
+    int getKeyFieldCount(int keyRow) {
+        return (int) (keys.get(keyRow, KEY_LINK) >>> Integer.SIZE);
+    }
+
+    /** Returns the start of the list of a key's fields, which ends with {@link NameTable#NOT_FOUND}. */
+    int getLastField(int keyRow) {
+        return (int) keys.get(keyRow, KEY_LINK) - 1;
+    }
+
+    int getPreviousField(int row) {
+        return (int) get(row, Column.LINK) - 1;
+    }
+
+    /** Adds to the count of records that were read for the field, and returns the total. */
+    long addReadCount(int row, long recordCount) {
+        set(row, Column.LINK, get(row, Column.LINK) + recordCount * UPPER_UNIT);
+        return get(row, Column.LINK) >>> Integer.SIZE;
+    }
+
+    FieldName getName(int row) {
+        int keyRow = getKeyRow(row);
+        return new FieldName(
+                keys.getParent(keyRow), keys.getName(keyRow), fields.getName(row), keys.get(keyRow, KEY_TERM));
+    }
+
+    /** Writes the key and the field as two strings. */
+    void writeNames(int row, ByteWriter writer) {
+        keys.writeName(getKeyRow(row), writer);
+        fields.writeName(row, writer);
+    }
+
+    long getAllocatedBytes() {
+        return keys.getAllocatedBytes() + fields.getAllocatedBytes();
+    }
+}

@@ -1,0 +1,100 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Selector;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Finds the requests that match the selector, through the index of its most selective component. A child request that
+ * has no step yet is found through the step that sent it. Only the tracer's thread calls it.
+ */
+final class MarkedSearch {
+    private static final int MAX_PAGE_RECORDS = 4_096;
+
+    private final TraceContext context;
+    private final HistoryReader reader;
+    private final Index index;
+    private final long[] terms;
+    private final Candidates marked = new Candidates();
+    private final LongArrayList offsets = new LongArrayList();
+    private int termIndex;
+    private long nextOffset;
+
+    MarkedSearch(TraceContext context) {
+        this.context = context;
+        this.reader = context.history.createReader();
+        Selector selector = context.job.selector();
+        if (selector.requestIds() != null) {
+            index = Index.REQUEST;
+            terms = Arrays.stream(selector.requestIds()).map(Terms::ofRequest).toArray();
+        } else if (selector.traceIds() != null) {
+            index = Index.TRACE;
+            terms = selector.traceIds().stream().mapToLong(Terms::ofTrace).toArray();
+        } else {
+            index = Index.PRINCIPAL;
+            terms = new long[] {Terms.ofPrincipal(Objects.requireNonNull(selector.principal(), "selector.principal"))};
+        }
+        termIndex = context.job.frozen() ? terms.length : 0;
+    }
+
+    boolean isComplete() {
+        return termIndex == terms.length;
+    }
+
+    /** Searches the next page of the history before the end offset. Returns the work done. */
+    long searchPage() {
+        long firstOffset = context.history.findFirstOffset(context.job.selector().fromMillis());
+        long work = 0;
+        while (!isComplete() && work < MAX_PAGE_RECORDS) {
+            long fromOffset = Math.max(firstOffset, nextOffset);
+            offsets.clear();
+            reader.findOffsets(index, terms[termIndex], false, fromOffset, context.endOffset, MAX_PAGE_RECORDS, offsets);
+            for (int element = 0; element < offsets.size(); element++) {
+                StoredRecord stored = reader.readRecord(offsets.getLong(element));
+                if (stored != null && stored.record() instanceof StreamRecord.Step step) {
+                    checkStep(step, stored.offset());
+                }
+            }
+            boolean hasMore = offsets.size() == MAX_PAGE_RECORDS;
+            nextOffset = hasMore ? offsets.getLong(MAX_PAGE_RECORDS - 1) + 1 : 0;
+            termIndex += hasMore ? 0 : 1;
+            work += 2L * offsets.size() + 1;
+        }
+        addMembers();
+        return work;
+    }
+
+    /** Notes the step's request and its children, if they match. */
+    void checkStep(StreamRecord.Step step, long offset) {
+        if (context.job.frozen()) {
+            return;
+        }
+        if (context.job.selector().matches(step.request())) {
+            mark(step.request().id(), offset);
+        }
+        for (Op op : step.ops()) {
+            if (op instanceof Op.Send send && context.matchesChild(step.request(), send.childId())) {
+                mark(send.childId(), offset);
+            }
+        }
+    }
+
+    /** Adds the requests that {@link #checkStep} has noted to the closure. */
+    void addMembers() {
+        context.members.addFound(marked);
+    }
+
+    private void mark(long requestId, long offset) {
+        if (context.findRemovalEpoch(requestId, offset) == FoldState.SURVIVES) {
+            marked.add(requestId, MemberBatch.MARKED);
+        }
+    }
+}

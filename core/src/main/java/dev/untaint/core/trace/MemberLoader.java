@@ -1,0 +1,143 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OpCursor;
+import dev.untaint.core.record.RecordView;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads the steps in which members write, send or emit. Children become members, effects go to the feeds, and writes
+ * go to their partitions. Each step of a member is loaded once. Only the tracer's thread calls it.
+ */
+final class MemberLoader {
+    private static final int MIN_TASK_MEMBERS = 64;
+
+    private final TraceContext context;
+    private final Workers workers;
+    private final Partitions partitions;
+    private final Feeds feeds;
+    private final List<Task> tasks = new ArrayList<>();
+    private final LongArrayList[] offsetsByPartition = new LongArrayList[Partitions.COUNT];
+    private long firstWriteOffset = Long.MAX_VALUE;
+
+    MemberLoader(TraceContext context, Workers workers, Partitions partitions, Feeds feeds) {
+        this.context = context;
+        this.workers = workers;
+        this.partitions = partitions;
+        this.feeds = feeds;
+        Arrays.setAll(offsetsByPartition, _ -> new LongArrayList());
+    }
+
+    long getFirstWriteOffset() {
+        return firstWriteOffset;
+    }
+
+    /** Loads the members with the sorted {@code requestIds}. Returns the work done. */
+    long loadMembers(long[] requestIds) {
+        int taskCount = Math.clamp(requestIds.length / MIN_TASK_MEMBERS, 1, 2 * workers.getParallelism());
+        createTasks(taskCount);
+        workers.runTasks(taskCount, 4L * requestIds.length, index -> {
+            int from = requestIds.length * index / taskCount;
+            int to = requestIds.length * (index + 1) / taskCount;
+            tasks.get(index).loadMembers(requestIds, from, to);
+        });
+        return requestIds.length + mergeResults(taskCount);
+    }
+
+    /** Loads steps in the tail, whose requests were loaded before. Returns the work done. */
+    long loadSteps(LongArrayList offsets) {
+        createTasks(1);
+        for (int index = 0; index < offsets.size(); index++) {
+            tasks.getFirst().loadStep(offsets.getLong(index), Ids.NONE);
+        }
+        return mergeResults(1);
+    }
+
+    private void createTasks(int taskCount) {
+        while (tasks.size() < taskCount) {
+            tasks.add(new Task(context));
+        }
+    }
+
+    private long mergeResults(int taskCount) {
+        long work = 0;
+        for (Task task : tasks.subList(0, taskCount)) {
+            for (int index = 0; index < task.writeOffsets.size(); index++) {
+                long offset = task.writeOffsets.getLong(index);
+                firstWriteOffset = Math.min(firstWriteOffset, offset);
+                offsetsByPartition[task.partitionIndexes.getInt(index)].add(offset);
+            }
+            context.members.addFound(task.children);
+            feeds.addEffects(task.effects);
+            work += task.writeOffsets.size();
+            task.writeOffsets.clear();
+            task.partitionIndexes.clear();
+        }
+        return work == 0 ? 0 : work + partitions.addWrites(offsetsByPartition);
+    }
+
+    private static final class Task {
+        final Candidates children = new Candidates();
+        final EffectBuffer effects = new EffectBuffer();
+        final LongArrayList writeOffsets = new LongArrayList();
+        final IntArrayList partitionIndexes = new IntArrayList();
+
+        private final TraceContext context;
+        private final HistoryReader reader;
+        private final LongArrayList offsets = new LongArrayList();
+
+        Task(TraceContext context) {
+            this.context = context;
+            this.reader = context.history.createReader();
+        }
+
+        void loadMembers(long[] requestIds, int from, int to) {
+            long fromOffset = context.history.findFirstOffset(Ids.getTimeMillis(requestIds[from]));
+            for (int index = from; index < to; index++) {
+                long term = Terms.ofRequest(requestIds[index]);
+                offsets.clear();
+                reader.findOffsets(Index.REQUEST, term, true, fromOffset, context.endOffset, Integer.MAX_VALUE, offsets);
+                for (int element = 0; element < offsets.size(); element++) {
+                    loadStep(offsets.getLong(element), requestIds[index]);
+                }
+            }
+        }
+
+        /** Ignores the step of another request than {@code requestId}, if that is given: it is the step that sent it. */
+        void loadStep(long offset, long requestId) {
+            RecordView step = reader.read(offset);
+            if (step == null || (requestId != Ids.NONE && step.getRequestId() != requestId)) {
+                return;
+            }
+            boolean writes = false;
+            for (OpCursor op = step.rewindOps(); op.next(); ) {
+                switch (op.getKind()) {
+                    case PUT, ADD, APPLY -> writes = true;
+                    case SEND -> addChild(step, op.getCreatedId(), offset);
+                    case EMIT -> effects.add(reader.getShardId(), step.getRequestId(), (Op.Emit) op.decode());
+                    case GET, GET_ALL, AT_LEAST -> {}
+                }
+            }
+            if (writes) {
+                // An unknown shard fails here, with its id in the message.
+                long serviceHash = context.getServiceHash(context.topology.getShard(reader.getShardId()).id());
+                writeOffsets.add(offset);
+                partitionIndexes.add(Partitions.getIndex(Terms.ofKey(serviceHash, step.getKey())));
+            }
+        }
+
+        private void addChild(RecordView step, long childId, long offset) {
+            if (!context.job.frozen() && context.findRemovalEpoch(childId, offset) == FoldState.SURVIVES) {
+                children.add(childId, context.getChildCause(step.decodeRequest(), childId));
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.Selector;
+import java.time.Instant;
+
+/** Explains why a repair is impossible. Each method returns an empty string if it is possible. */
+final class Refusals {
+    private static final int MEBIBYTE_SHIFT = 20;
+
+    private Refusals() {}
+
+    static String checkSelector(TraceJob job) {
+        Selector selector = job.selector();
+        if (job.coveredFromMillis() == 0 || selector.fromMillis() >= job.coveredFromMillis()) {
+            return "";
+        }
+        if (selector.requestIds() == null) {
+            return "the selector reaches back past retention" + describeCoverage(job) + "; set `from` to that time or later";
+        }
+        for (long requestId : selector.requestIds()) {
+            long timeMillis = Ids.getTimeMillis(requestId);
+            if (timeMillis >= selector.fromMillis()
+                    && timeMillis <= selector.toMillis()
+                    && timeMillis < job.coveredFromMillis()) {
+                return "the selector names request " + Ids.formatRequestId(requestId) + ", which is past retention"
+                        + describeCoverage(job);
+            }
+        }
+        return "";
+    }
+
+    static String checkClosure(TraceJob job, Members members, long allocatedBytes, long maxBytes) {
+        if (Ids.getTimeMillis(members.getMinId()) < job.coveredFromMillis()) {
+            return "the closure has request " + Ids.formatRequestId(members.getMinId()) + ", which is past retention"
+                    + describeCoverage(job);
+        }
+        if (members.getCount() > job.maxMembers()) {
+            return "the closure exceeds the maximum closure size of " + job.maxMembers() + " requests";
+        }
+        if (allocatedBytes > maxBytes) {
+            return "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT) + " MiB after "
+                    + members.getCount() + " requests; give the log nodes more heap, or narrow the selector";
+        }
+        return "";
+    }
+
+    private static String describeCoverage(TraceJob job) {
+        return ": the oldest time that the history covers is " + Instant.ofEpochMilli(job.coveredFromMillis());
+    }
+}

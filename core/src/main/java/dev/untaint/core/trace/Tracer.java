@@ -1,0 +1,167 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Computes one log group's part of a taint closure, and the feeds of its shards, in bounded calls. One background task
+ * at a time calls it. Nothing is durable: after a crash, a new tracer starts from nothing.
+ *
+ * <p>A call repeats the first of these phases that has work, until its budget is used:
+ *
+ * <ol>
+ *   <li>{@link MarkedSearch} finds the marked requests.
+ *   <li>{@link MemberLoader} reads the steps of new members, and registers the fields that they wrote.
+ *   <li>{@link Partitions} folds those fields in about time order, and finds the requests that observe a difference.
+ *   <li>{@link TailScan} moves the end offset forward.
+ * </ol>
+ *
+ * <p>So a request joins only after all known members' writes are left out, and only if it does not match the selector.
+ * Results depend on the input and the parallelism, never on the scheduling of threads.
+ */
+public final class Tracer {
+    private static final int WORK_PER_THREAD = 16_384;
+    private static final int MEMBERS_PER_THREAD = 1_024;
+    private static final int HEAP_BUDGET_PERCENT = 60;
+
+    final TraceContext context;
+    final Partitions partitions;
+
+    private final Workers workers;
+    private final Feeds feeds;
+    private final MemberLoader memberLoader;
+    private final MarkedSearch markedSearch;
+    private final TailScan tailScan;
+    private final long maxBytes;
+    /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
+    private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
+
+    private String refusal;
+
+    /** Creates a tracer whose memory budget is {@value #HEAP_BUDGET_PERCENT}% of the heap. */
+    public Tracer(TraceJob job, History history, Topology topology, Background background) {
+        this(job, history, topology, background, Runtime.getRuntime().maxMemory() / 100 * HEAP_BUDGET_PERCENT);
+    }
+
+    /** Creates a tracer that refuses a closure that needs more than {@code maxBytes}. A frozen job is never refused. */
+    public Tracer(TraceJob job, History history, Topology topology, Background background, long maxBytes) {
+        this.maxBytes = maxBytes;
+        context = new TraceContext(job, history, topology);
+        workers = new Workers(background);
+        partitions = new Partitions(context, workers);
+        feeds = new Feeds(context, workers, partitions);
+        memberLoader = new MemberLoader(context, workers, partitions, feeds);
+        markedSearch = new MarkedSearch(context);
+        tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
+        refusal = job.frozen() ? "" : Refusals.checkSelector(job);
+    }
+
+    /**
+     * Does a bounded amount of work. A ready feed that gets no chunk and is still unsent must be offered again. After a
+     * refusal, calls do nothing, and the tracer is never idle.
+     */
+    public TraceOutput advance(TraceInput input) {
+        receivedBatches.addAll(input.members());
+        feeds.restartFeeds(input.restartedFeeds());
+        if (context.endOffset == 0) {
+            context.endOffset = input.endOffset();
+        }
+        long work = 0;
+        while (work < (long) WORK_PER_THREAD * workers.getParallelism() && refusal.isEmpty() && !isIdle(input)) {
+            work += runPhase(input.endOffset());
+            if (!context.job.frozen()) {
+                refusal = Refusals.checkClosure(context.job, context.members, getAllocatedBytes(), maxBytes);
+            }
+        }
+        boolean idle = refusal.isEmpty() && isIdle(input);
+        if (idle && work > 0) {
+            partitions.getAll().forEach(partition -> partition.fold.loader.clearCache());
+        }
+        return createOutput(createChunks(input, idle), idle);
+    }
+
+    /** Returns an estimate of the memory that the tracer and its members use. */
+    public long getAllocatedBytes() {
+        return context.members.getAllocatedBytes() + partitions.getAllocatedBytes() + feeds.getAllocatedBytes();
+    }
+
+    private boolean isIdle(TraceInput input) {
+        return receivedBatches.isEmpty()
+                && context.members.getPendingCount() == 0
+                && !needsMarkedSearch()
+                && context.endOffset >= input.endOffset()
+                && partitions.getFirstOffset() == FieldQueue.EMPTY;
+    }
+
+    /** The search waits for the first end offset, so that the history before it is never scanned. */
+    private boolean needsMarkedSearch() {
+        return context.endOffset > 0 && !markedSearch.isComplete();
+    }
+
+    private long runPhase(long endOffset) {
+        int batchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);
+        if (needsMarkedSearch()) {
+            return markedSearch.searchPage();
+        }
+        if (!receivedBatches.isEmpty() && context.members.getPendingCount() < batchSize) {
+            MemberBatch batch = receivedBatches.removeFirst();
+            context.members.addReceived(batch);
+            return batch.size() / 4 + 1;
+        }
+        if (context.members.getPendingCount() > 0) {
+            return memberLoader.loadMembers(context.members.takePending(batchSize));
+        }
+        if (partitions.getFirstOffset() != FieldQueue.EMPTY) {
+            return partitions.sweep(batchSize);
+        }
+        return tailScan.scanPage(endOffset);
+    }
+
+    private List<TraceOutput.Chunk> createChunks(TraceInput input, boolean idle) {
+        // A frozen job's compensations are wrong until it has all members, and a shard may apply them at once.
+        boolean isFinal = context.job.frozen() || input.repairEndOffset() > 0;
+        if (input.readyFeeds().isEmpty() || !refusal.isEmpty() || (isFinal && !idle)) {
+            return List.of();
+        }
+        BitSet shardIds = new BitSet();
+        feeds.collectShards(new BitSet(), shardIds);
+        BitSet readyShardIds = new BitSet();
+        input.readyFeeds().forEach(readyShardIds::set);
+        shardIds.and(readyShardIds);
+        if (shardIds.isEmpty() || (input.repairEndOffset() > 0 && !feeds.readRepairRecords(input.repairEndOffset()))) {
+            return List.of();
+        }
+        return feeds.createChunks(shardIds);
+    }
+
+    private TraceOutput createOutput(List<TraceOutput.Chunk> chunks, boolean idle) {
+        Members members = context.members;
+        List<MemberBatch> found = members.drainFound();
+        List<MemberBatch> added = new ArrayList<>(members.drainReceived());
+        added.addAll(found);
+        BitSet shardsWithWork = new BitSet();
+        BitSet unsentFeeds = new BitSet();
+        feeds.collectShards(shardsWithWork, unsentFeeds);
+        long dirtyCount = 0;
+        for (Partition partition : partitions.getAll()) {
+            dirtyCount += partition.compensations.getDirtyCount();
+        }
+        return new TraceOutput(
+                found,
+                added,
+                chunks,
+                idle,
+                unsentFeeds.stream().boxed().toList(),
+                shardsWithWork.stream().boxed().toList(),
+                memberLoader.getFirstWriteOffset(),
+                new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount()),
+                refusal);
+    }
+}
