@@ -20,9 +20,10 @@ public sealed interface ControlMessage extends Message {
      *
      * @param commit the last committed repair
      * @param expireBeforeMillis no repair needs history before this time
+     * @param obsoleteEpoch no command that is older than this epoch can still arrive anywhere
      */
     @Tag(33)
-    record GroupDirective(Stamp stamp, @Nullable Decision commit, List<RunDirective> runs, long expireBeforeMillis)
+    record GroupDirective(Stamp stamp, @Nullable Decision commit, List<RunDirective> runs, long expireBeforeMillis, int obsoleteEpoch)
             implements ControlMessage {}
 
     /** {@code done} is false while the coordinator waits for the shards. */
@@ -58,18 +59,13 @@ public sealed interface ControlMessage extends Message {
      * The state of a group, sent by its leader on each change and periodically.
      *
      * @param prepared the undecided attempt that the group has durably promised to commit on demand
-     * @param finish present if the group has committed a repair
-     * @param progress increases while the group or its shards work on a repair
-     * @param waitingFor what delays the repair that is being applied
      */
     @Tag(34)
     record GroupReport(
             Stamp stamp,
             List<RunReport> runs,
             @Nullable Stamp prepared,
-            @Nullable FinishReport finish,
-            long progress,
-            List<String> waitingFor)
+            FinishReport finish)
             implements ControlMessage {}
 
     /**
@@ -79,9 +75,17 @@ public sealed interface ControlMessage extends Message {
      * @param batchCounts for each group, how many of its member batches this group has traced or, for itself, found
      * @param refusal why the repair is impossible; else empty
      */
-    record RunReport(Stamp id, long settledRound, long[] batchCounts, TraceCounts counts, String refusal) {}
+    record RunReport(Stamp id, long settledRound, long[] batchCounts, TraceCounts counts, String refusal, Activity activity) {}
 
-    record FinishReport(int epoch, boolean finished, long changedFields, long longestHoldMillis) {}
+    /**
+     * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.
+     *
+     * @param minFinishedEpoch the last epoch that all of the group's shards have finished
+     */
+    record FinishReport(int epoch, int minFinishedEpoch, long changedFields, long longestHoldMillis, Activity activity) {}
+
+    /** {@code progress} changes whenever work gets done. {@code waitingFor} names what the rest depends on. */
+    record Activity(long progress, List<String> waitingFor) {}
 
     /** Batch {@code index}, from 0, of the members that the sender's group found. */
     @Tag(35)

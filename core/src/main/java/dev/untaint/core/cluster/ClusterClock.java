@@ -1,0 +1,62 @@
+package dev.untaint.core.cluster;
+
+import dev.untaint.core.message.ControlMessage;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/**
+ * A log node's estimate of cluster time: the median of the metadata nodes' wall clocks. Selectors compare times from
+ * different machines, so one wrong clock must not hide a forged request. It runs on the node's owner thread.
+ */
+public final class ClusterClock {
+    private static final long BROADCAST_MILLIS = 250;
+
+    private final Environment environment;
+    private final Supplier<Topology> topology;
+    private final RemoteClock[] sources = new RemoteClock[NodeIds.REPLICA_COUNT];
+
+    public ClusterClock(int nodeId, Supplier<Topology> topology, Environment environment) {
+        this.environment = environment;
+        this.topology = topology;
+        Arrays.setAll(sources, _ -> new RemoteClock());
+        if (NodeIds.getGroup(nodeId) == NodeIds.METADATA_GROUP) {
+            environment.clock().schedule(0, this::broadcastTime);
+        }
+    }
+
+    public void onSample(int senderNodeId, ControlMessage.TimeSample sample) {
+        sources[NodeIds.getReplica(senderNodeId)].addSample(sample.wallMillis(), environment.clock().getMonotonicMillis());
+    }
+
+    /** Without all three sources, returns the earliest: an id from the future cannot be taken back. */
+    public long getMillis() {
+        long now = environment.clock().getMonotonicMillis();
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        long sum = 0;
+        int knownCount = 0;
+        for (RemoteClock source : sources) {
+            if (source.isKnown()) {
+                long millis = source.getMillis(now);
+                earliest = Math.min(earliest, millis);
+                latest = Math.max(latest, millis);
+                sum += millis;
+                knownCount++;
+            }
+        }
+        if (knownCount == 0) {
+            return environment.clock().getWallMillis();
+        }
+        return knownCount == sources.length ? sum - earliest - latest : earliest;
+    }
+
+    private void broadcastTime() {
+        var sample = new ControlMessage.TimeSample(environment.clock().getWallMillis());
+        for (int group = 0; group < topology.get().getGroupCount(); group++) {
+            for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+                environment.network().send(NodeIds.ofLogNode(group, replica), sample);
+            }
+        }
+        environment.clock().schedule(BROADCAST_MILLIS, this::broadcastTime);
+    }
+}

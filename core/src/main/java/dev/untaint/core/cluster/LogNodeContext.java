@@ -1,0 +1,37 @@
+package dev.untaint.core.cluster;
+
+import dev.untaint.core.message.Message;
+import java.util.function.Supplier;
+
+/**
+ * What the log group and the coordinator of one log node share. It outlives their state machines.
+ *
+ * @param retentionMillis how long history is kept
+ * @param maxClosureSize larger closures are refused
+ */
+public record LogNodeContext(
+        int nodeId,
+        Supplier<Topology> topology,
+        Environment environment,
+        ClusterClock clusterClock,
+        long retentionMillis,
+        long maxClosureSize) {
+
+    public int getGroup() {
+        return NodeIds.getGroup(nodeId);
+    }
+
+    public long getMonotonicMillis() {
+        return environment.clock().getMonotonicMillis();
+    }
+
+    public void send(int receiverNodeId, Message message) {
+        environment.network().send(receiverNodeId, message);
+    }
+
+    public void sendToReplicas(int group, Message message) {
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            send(NodeIds.ofLogNode(group, replica), message);
+        }
+    }
+}

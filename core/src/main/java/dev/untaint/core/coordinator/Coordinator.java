@@ -1,0 +1,98 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.log.ReplicatedStateMachine;
+import dev.untaint.core.message.ControlMessage;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of the metadata group. It runs on the log node's owner thread, and coordinates repairs while it leads.
+ *
+ * <p>This class is the one place that changes the role. A new leader knows every commit record, so it aborts all other
+ * attempts simply by not naming them, and traces the uncommitted repairs again.
+ */
+public final class Coordinator implements ReplicatedStateMachine {
+    /** What a repair is blocked on while the metadata group cannot commit. */
+    public static final String METADATA_GROUP_NAME = "metadata group";
+
+    private final LogNodeContext node;
+    private final ReplicatedLog log;
+    private final MetadataState state;
+    private @Nullable CoordinatorLeader leader;
+
+    public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
+        this.node = node;
+        this.log = log;
+        this.state = new MetadataState(snapshot);
+    }
+
+    @Override
+    public void apply(List<byte[]> commands) {
+        for (byte[] command : commands) {
+            CommandResult result = state.apply(MetadataCommand.CODEC.decode(command));
+            if (leader != null) {
+                leader.onApplied(result);
+            }
+        }
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        onLeadershipLost();
+        leader = new CoordinatorLeader(node, state, log, term);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        CoordinatorLeader previous = leader;
+        leader = null;
+        if (previous != null) {
+            previous.stop();
+        }
+    }
+
+    public void onReport(int senderNodeId, ControlMessage.GroupReport report) {
+        if (leader != null) {
+            leader.onReport(senderNodeId, report);
+        }
+    }
+
+    public MetadataSnapshot createSnapshot() {
+        return state.createSnapshot();
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Proposes an administrator's command, and calls back with its outcome. */
+    public void submit(MetadataCommand command, Consumer<CommandResult> callback) {
+        if (leader == null) {
+            callback.accept(new CommandResult.Unavailable());
+        } else {
+            leader.propose(command, callback);
+        }
+    }
+
+    /** Returns null if the repair is unknown. A follower knows only the durable part of a status. */
+    public @Nullable RepairStatus findStatus(long repairId) {
+        Repair repair = state.findRepair(repairId);
+        return repair == null ? null : createStatus(repair);
+    }
+
+    public List<RepairStatus> listStatuses() {
+        return state.getRepairs().stream().map(this::createStatus).toList();
+    }
+
+    /** Returns whether the groups' leaders hold the closure of an uncommitted repair, and has it traced if not. */
+    public boolean requestClosure(long repairId) {
+        return leader != null && leader.requestClosure(repairId);
+    }
+
+    private RepairStatus createStatus(Repair repair) {
+        return leader == null ? RepairStatus.of(repair) : leader.createStatus(repair);
+    }
+}

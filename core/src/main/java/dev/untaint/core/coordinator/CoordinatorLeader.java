@@ -1,0 +1,133 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.ReconcileLoop;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.message.ControlMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The leader role of the metadata group for one term: proposes commands, and sends the groups their directives. */
+final class CoordinatorLeader {
+    private static final long DIRECTIVE_MILLIS = 150;
+
+    /** However short the retention, a closure outlives every call that was in flight at its activation. */
+    private static final long MIN_CLOSURE_LIFETIME_MILLIS = 3_600_000;
+
+    private final LogNodeContext node;
+    private final MetadataState state;
+    private final ReplicatedLog log;
+    private final GroupReports groups;
+    private final RepairScheduler scheduler;
+    private final ProgressMonitor monitor;
+    private final ReconcileLoop loop;
+
+    /** One entry for each unapplied proposal. The log applies them in order. */
+    private final ArrayDeque<Consumer<CommandResult>> callbacks = new ArrayDeque<>();
+
+    private Stamp stamp;
+    private List<Object> sentVersion = List.of();
+    private long directiveMillis;
+
+    CoordinatorLeader(LogNodeContext node, MetadataState state, ReplicatedLog log, long term) {
+        this.node = node;
+        this.state = state;
+        this.log = log;
+        stamp = new Stamp(term, 0);
+        groups = new GroupReports(node);
+        scheduler = new RepairScheduler(node, state, groups, this::createStamp, this::propose);
+        monitor = new ProgressMonitor(node, state, groups, scheduler);
+        loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
+    }
+
+    void propose(MetadataCommand command, Consumer<CommandResult> callback) {
+        callbacks.add(callback);
+        log.propose(stamp.term(), MetadataCommand.CODEC.encode(command));
+    }
+
+    void onApplied(CommandResult result) {
+        callbacks.remove().accept(result);
+        loop.requestRun();
+    }
+
+    void stop() {
+        loop.stop();
+        callbacks.forEach(callback -> callback.accept(new CommandResult.Unavailable()));
+    }
+
+    void onReport(int senderNodeId, ControlMessage.GroupReport report) {
+        groups.add(senderNodeId, report);
+        loop.requestRun();
+    }
+
+    RepairStatus createStatus(Repair repair) {
+        return monitor.createStatus(repair);
+    }
+
+    boolean requestClosure(long repairId) {
+        scheduler.keepPlanTraced(repairId);
+        RunControl run = scheduler.findRun(repairId);
+        return run != null && run.getCompleteCounts() != null;
+    }
+
+    private Stamp createStamp() {
+        stamp = stamp.next();
+        return stamp;
+    }
+
+    private void reconcile() {
+        scheduler.reconcile();
+        monitor.recordProgress();
+        sendDirectives();
+    }
+
+    private void sendDirectives() {
+        Repair last = state.findLastCommitted();
+        Repair.Committed commit = last == null ? null : last.findCommit();
+        ControlMessage.Decision decision = last == null || commit == null
+                ? null
+                : new ControlMessage.Decision(commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done);
+        List<Object> version = List.of(
+                Optional.ofNullable(decision), scheduler.getRuns().stream().map(RunControl::getVersion).toList());
+        long now = node.getMonotonicMillis();
+        if (version.equals(sentVersion) && now - directiveMillis < DIRECTIVE_MILLIS) {
+            return;
+        }
+        sentVersion = version;
+        directiveMillis = now;
+        long timeMillis = node.clusterClock().getMillis();
+        long expireBeforeMillis = state.getRepairs().stream().filter(Repair::isOpen).mapToLong(Repair::createdMillis)
+                .reduce(timeMillis, Math::min) - node.retentionMillis();
+        int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
+        createStamp();
+        for (int group = 0; group < groups.getGroupCount(); group++) {
+            List<ControlMessage.RunDirective> runs = new ArrayList<>();
+            for (RunControl run : scheduler.getRuns()) {
+                runs.add(run.createDirective(group));
+            }
+            var directive = new ControlMessage.GroupDirective(stamp, decision, runs, expireBeforeMillis, obsoleteEpoch);
+            int leaderNodeId = groups.findLiveLeader(group);
+            if (leaderNodeId >= 0) {
+                node.send(leaderNodeId, directive);
+            } else {
+                node.sendToReplicas(group, directive);
+            }
+        }
+    }
+
+    private int findObsoleteEpoch(long doneBeforeMillis) {
+        int epoch = 0;
+        for (Repair repair : state.getRepairs()) {
+            if (repair.state() instanceof Repair.Done done
+                    && done.doneMillis() < doneBeforeMillis
+                    && groups.allMatch(report -> report.finish().minFinishedEpoch() >= done.commit().epoch())) {
+                epoch = Math.max(epoch, done.commit().epoch());
+            }
+        }
+        return epoch;
+    }
+}

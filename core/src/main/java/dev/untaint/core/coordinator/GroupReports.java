@@ -1,0 +1,72 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.GroupReport;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The newest report of each log group, and who sent it. It lasts for one term of the coordinator. */
+final class GroupReports {
+    /** A group that has not reported for this long has no known leader. */
+    private static final long SILENCE_MILLIS = 1_000;
+
+    private record Entry(int nodeId, GroupReport report, long receivedMillis) {}
+
+    private final LogNodeContext node;
+    private final Map<Integer, Entry> entries = new TreeMap<>();
+
+    GroupReports(LogNodeContext node) {
+        this.node = node;
+    }
+
+    int getGroupCount() {
+        return node.topology().get().getGroupCount();
+    }
+
+    void add(int senderNodeId, GroupReport report) {
+        entries.merge(NodeIds.getGroup(senderNodeId), new Entry(senderNodeId, report, node.getMonotonicMillis()),
+                (old, next) -> next.report.stamp().isAfter(old.report.stamp()) ? next : old);
+    }
+
+    @Nullable GroupReport findReport(int group) {
+        Entry entry = entries.get(group);
+        return entry == null ? null : entry.report;
+    }
+
+    /** Returns whether every group has sent a report, and the newest one satisfies {@code condition}. */
+    boolean allMatch(Predicate<GroupReport> condition) {
+        return entries.size() == getGroupCount() && streamReports().allMatch(condition);
+    }
+
+    Stream<GroupReport> streamReports() {
+        return entries.values().stream().map(Entry::report);
+    }
+
+    /** Returns the last known leaders, in group order. */
+    List<ControlMessage.Leader> getLeaders() {
+        return entries.values().stream()
+                .map(entry -> new ControlMessage.Leader(entry.nodeId, entry.report.stamp().term()))
+                .toList();
+    }
+
+    /** Returns the node that has recently reported for {@code group}, or -1. */
+    int findLiveLeader(int group) {
+        Entry entry = entries.get(group);
+        return entry != null && node.getMonotonicMillis() - entry.receivedMillis < SILENCE_MILLIS ? entry.nodeId : -1;
+    }
+
+    List<String> describeSilentGroups() {
+        return describeGroups(group -> findLiveLeader(group) < 0);
+    }
+
+    List<String> describeGroups(Predicate<Integer> condition) {
+        return IntStream.range(0, getGroupCount()).boxed().filter(condition).map(group -> "log group " + group).toList();
+    }
+}

@@ -1,0 +1,40 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.Selector;
+
+/** An entry of the metadata group's log. */
+public sealed interface MetadataCommand {
+    Codec<MetadataCommand> CODEC = Codecs.get(MetadataCommand.class);
+
+    /** An empty {@code idempotencyKey} always creates a repair. */
+    @Tag(0)
+    record Create(Selector selector, boolean apply, String idempotencyKey, long requestDigest, long timeMillis)
+            implements MetadataCommand {}
+
+    @Tag(1)
+    record Apply(long repairId, long maxTaintedRequests) implements MetadataCommand {}
+
+    @Tag(2)
+    record Cancel(long repairId, String reason) implements MetadataCommand {}
+
+    @Tag(3)
+    record RecordPlan(long repairId, Repair.Plan plan) implements MetadataCommand {}
+
+    /** Returns a queued repair to a plan. */
+    @Tag(4)
+    record Suspend(long repairId, String reason) implements MetadataCommand {}
+
+    /** The commit point of a repair. */
+    @Tag(5)
+    record Commit(long repairId, Repair.Committed commit) implements MetadataCommand {}
+
+    @Tag(6)
+    record Finish(long repairId, Repair.Done done) implements MetadataCommand {}
+
+    /** Changes nothing. Its commit proves that the leader's state was current. */
+    @Tag(7)
+    record Barrier() implements MetadataCommand {}
+}

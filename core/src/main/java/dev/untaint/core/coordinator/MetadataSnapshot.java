@@ -1,0 +1,8 @@
+package dev.untaint.core.coordinator;
+
+import java.util.List;
+
+/** The immutable state of the metadata group at a checkpoint. */
+public record MetadataSnapshot(List<Repair> repairs, long lastRepairId, long lastOrder) {
+    public static final MetadataSnapshot EMPTY = new MetadataSnapshot(List.of(), 0, 0);
+}

@@ -1,0 +1,129 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.coordinator.CommandResult.Accepted;
+import dev.untaint.core.coordinator.CommandResult.Conflict;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of the metadata group. It changes only by commands, deterministically, on the owner thread. */
+final class MetadataState {
+    private static final int MAX_OPEN_REPAIRS = 100;
+
+    /** Older cancelled repairs are forgotten. */
+    private static final int MAX_CANCELLED_REPAIRS = 1_000;
+
+    private final NavigableMap<Long, Repair> repairs = new TreeMap<>();
+    private long lastRepairId;
+    private long lastOrder;
+
+    MetadataState(MetadataSnapshot snapshot) {
+        snapshot.repairs().forEach(this::putRepair);
+        lastRepairId = snapshot.lastRepairId();
+        lastOrder = snapshot.lastOrder();
+    }
+
+    MetadataSnapshot createSnapshot() {
+        return new MetadataSnapshot(List.copyOf(repairs.values()), lastRepairId, lastOrder);
+    }
+
+    Collection<Repair> getRepairs() {
+        return repairs.values();
+    }
+
+    @Nullable Repair findRepair(long repairId) {
+        return repairs.get(repairId);
+    }
+
+    /** Returns the committed repair with the highest epoch. */
+    @Nullable Repair findLastCommitted() {
+        return repairs.values().stream()
+                .filter(repair -> repair.findCommit() != null)
+                .max(Comparator.comparingInt(repair -> Objects.requireNonNull(repair.findCommit()).epoch()))
+                .orElse(null);
+    }
+
+    int getEpoch() {
+        return (int) repairs.values().stream().filter(repair -> repair.findCommit() != null).count();
+    }
+
+    /** Returns the one repair that is being applied: the committed one, or else the head of the queue. */
+    @Nullable Repair findCurrent() {
+        return repairs.values().stream()
+                .filter(repair -> repair.state() instanceof Repair.Committed || repair.state() instanceof Repair.Queued)
+                .min(Comparator.comparingLong(repair -> repair.state() instanceof Repair.Queued queued ? queued.order() : 0))
+                .orElse(null);
+    }
+
+    CommandResult apply(MetadataCommand command) {
+        return switch (command) {
+            case MetadataCommand.Barrier _ -> new Accepted(0);
+            case MetadataCommand.Create create -> createRepair(create);
+            case MetadataCommand.Apply(long id, long maxTaintedRequests) -> updateRepair(id, repair -> switch (repair.state()) {
+                case Repair.Unapplied _ -> repair.withState(new Repair.Queued(++lastOrder, maxTaintedRequests));
+                case Repair.Cancelled _ -> null;
+                default -> repair;
+            });
+            case MetadataCommand.Cancel(long id, String reason) -> cancelRepair(id, reason);
+            case MetadataCommand.RecordPlan(long id, Repair.Plan plan) -> updateRepair(id, repair -> repair.withPlan(plan));
+            case MetadataCommand.Suspend(long id, String reason) -> updateRepair(id,
+                    repair -> repair.state() instanceof Repair.Queued ? repair.withState(new Repair.Unapplied(reason)) : null);
+            case MetadataCommand.Commit(long id, Repair.Committed commit) -> updateRepair(id,
+                    repair -> repair.state() instanceof Repair.Queued && commit.epoch() == getEpoch() + 1 ? repair.withState(commit) : null);
+            case MetadataCommand.Finish(long id, Repair.Done done) -> updateRepair(id,
+                    repair -> repair.state() instanceof Repair.Committed ? repair.withState(done) : null);
+        };
+    }
+
+    private CommandResult createRepair(MetadataCommand.Create create) {
+        for (Repair repair : repairs.values()) {
+            if (!create.idempotencyKey().isEmpty() && create.idempotencyKey().equals(repair.idempotencyKey())) {
+                return repair.requestDigest() == create.requestDigest()
+                        ? new Accepted(repair.id())
+                        : new Conflict("idempotency_key was used with another request, for repair " + repair.id());
+            }
+        }
+        if (repairs.values().stream().filter(Repair::isOpen).count() >= MAX_OPEN_REPAIRS) {
+            return new Conflict("the limit of " + MAX_OPEN_REPAIRS + " open repairs is reached; cancel a plan first");
+        }
+        Repair.State state = create.apply() ? new Repair.Queued(++lastOrder, Long.MAX_VALUE) : new Repair.Unapplied("");
+        putRepair(new Repair(++lastRepairId, create.selector(), create.idempotencyKey(), create.requestDigest(),
+                create.timeMillis(), null, state));
+        return new Accepted(lastRepairId);
+    }
+
+    private CommandResult cancelRepair(long repairId, String reason) {
+        CommandResult result = updateRepair(repairId, repair -> repair.isUncommitted()
+                ? repair.withState(new Repair.Cancelled(reason))
+                : repair.state() instanceof Repair.Cancelled ? repair : null);
+        repairs.descendingMap().values().stream()
+                .filter(repair -> repair.state() instanceof Repair.Cancelled)
+                .skip(MAX_CANCELLED_REPAIRS)
+                .toList()
+                .forEach(repair -> repairs.remove(repair.id()));
+        return result;
+    }
+
+    /** {@code transition} returns null if the repair's state forbids it. */
+    private CommandResult updateRepair(long repairId, Function<Repair, @Nullable Repair> transition) {
+        Repair repair = repairs.get(repairId);
+        if (repair == null) {
+            return new CommandResult.NotFound("repair " + repairId + " does not exist");
+        }
+        Repair next = transition.apply(repair);
+        if (next == null) {
+            return new Conflict("repair " + repairId + (repair.findCommit() != null ? " has committed" : " is cancelled"));
+        }
+        putRepair(next);
+        return new Accepted(repairId);
+    }
+
+    private void putRepair(Repair repair) {
+        repairs.put(repair.id(), repair);
+    }
+}

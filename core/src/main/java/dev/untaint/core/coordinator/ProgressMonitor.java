@@ -1,0 +1,105 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.coordinator.RepairStatus.Phase;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.FinishReport;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds what the groups report to a repair's durable status, and notices a repair that makes no progress. */
+final class ProgressMonitor {
+    private record Progress(long value, long sinceMillis) {}
+
+    private final LogNodeContext node;
+    private final MetadataState state;
+    private final GroupReports groups;
+    private final RepairScheduler scheduler;
+    private final Map<Long, Progress> progressByRepair = new HashMap<>();
+
+    ProgressMonitor(LogNodeContext node, MetadataState state, GroupReports groups, RepairScheduler scheduler) {
+        this.node = node;
+        this.state = state;
+        this.groups = groups;
+        this.scheduler = scheduler;
+    }
+
+    void recordProgress() {
+        long now = node.getMonotonicMillis();
+        Repair current = state.findCurrent();
+        for (Repair repair : state.getRepairs()) {
+            if (repair.isOpen()) {
+                // A repair without a run waits for the current one, and progresses with it.
+                Repair working = current != null && scheduler.findRun(repair.id()) == null ? current : repair;
+                Progress progress = new Progress(31 * measureProgress(working) + repair.state().hashCode(), now);
+                progressByRepair.merge(repair.id(), progress, (old, next) -> old.value == next.value ? old : next);
+            } else {
+                progressByRepair.remove(repair.id());
+            }
+        }
+    }
+
+    private long measureProgress(Repair repair) {
+        RunControl run = scheduler.findRun(repair.id());
+        if (repair.state() instanceof Repair.Committed commit) {
+            return streamFinishReports(commit).mapToLong(report -> 1 + report.activity().progress()).sum();
+        }
+        return run == null ? 0 : run.getProgress();
+    }
+
+    RepairStatus createStatus(Repair repair) {
+        RepairStatus status = RepairStatus.of(repair);
+        RunControl run = scheduler.findRun(repair.id());
+        if (repair.state() instanceof Repair.Committed commit) {
+            long sweptFields = streamFinishReports(commit).mapToLong(FinishReport::changedFields).sum();
+            status = new RepairStatus(repair, status.phase(), List.of(), status.counts(), status.changedFields(), sweptFields);
+        } else if (run != null && repair.isUncommitted()) {
+            Phase phase = repair.state() instanceof Repair.Unapplied ? status.phase() : switch (run.getPhase()) {
+                case TRACE -> Phase.TRACING;
+                case STAGE -> Phase.STAGING;
+                case FENCE, PREPARE -> Phase.FENCING;
+            };
+            TraceCounts counts = phase == Phase.PLANNED
+                    ? Objects.requireNonNullElse(run.getCompleteCounts(), status.counts())
+                    : run.getCounts();
+            status = new RepairStatus(repair, phase, List.of(), counts, counts.dirtyFields(), 0);
+        }
+        Progress progress = progressByRepair.get(repair.id());
+        boolean blocked = progress != null && node.getMonotonicMillis() - progress.sinceMillis >= RepairStatus.BLOCKED_MILLIS;
+        return blocked ? status.withBlockedOn(describeWaits(repair, run)) : status;
+    }
+
+    private List<String> describeWaits(Repair repair, @Nullable RunControl run) {
+        if (scheduler.isProposing()) {
+            return List.of(Coordinator.METADATA_GROUP_NAME);
+        }
+        if (run != null) {
+            return run.describeWaits();
+        }
+        Repair current = state.findCurrent();
+        if (current != null && current.id() != repair.id()) {
+            return List.of("repair " + current.id());
+        }
+        List<String> names = new ArrayList<>(groups.describeSilentGroups());
+        if (repair.state() instanceof Repair.Committed commit) {
+            streamFinishReports(commit).forEach(report -> names.addAll(report.activity().waitingFor()));
+        }
+        if (names.isEmpty()) {
+            names.addAll(groups.describeGroups(group -> {
+                ControlMessage.GroupReport report = groups.findReport(group);
+                return report == null || report.finish().epoch() != state.getEpoch();
+            }));
+        }
+        return names.isEmpty() ? List.of("earlier plans") : names;
+    }
+
+    private Stream<FinishReport> streamFinishReports(Repair.Committed commit) {
+        return groups.streamReports().map(ControlMessage.GroupReport::finish).filter(report -> report.epoch() == commit.epoch());
+    }
+}

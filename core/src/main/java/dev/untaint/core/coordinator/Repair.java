@@ -1,0 +1,68 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable record of a repair.
+ *
+ * @param requestDigest identifies the request that used {@code idempotencyKey}
+ * @param plan absent until a run has completed its first round
+ */
+public record Repair(
+        long id, Selector selector, String idempotencyKey, long requestDigest, long createdMillis, @Nullable Plan plan, State state) {
+
+    /** {@code durationMillis} counts from the creation of the repair to its first complete closure. */
+    public record Plan(TraceCounts counts, long durationMillis) {}
+
+    /**
+     * The legal transitions:
+     *
+     * <pre>
+     * Unapplied <-> Queued -> Committed -> Done
+     *     +-----------+-> Cancelled
+     * </pre>
+     */
+    public sealed interface State {}
+
+    /** {@code reason} says why an earlier apply stopped before its commit; else it is empty. */
+    @Tag(0)
+    public record Unapplied(String reason) implements State {}
+
+    /** Queued repairs run by ascending {@code order}. One with more than {@code maxTaintedRequests} does not commit. */
+    @Tag(1)
+    public record Queued(long order, long maxTaintedRequests) implements State {}
+
+    @Tag(2)
+    public record Committed(int epoch, Stamp attempt, TraceCounts counts) implements State {}
+
+    @Tag(3)
+    public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis) implements State {}
+
+    @Tag(4)
+    public record Cancelled(String reason) implements State {}
+
+    Repair withState(State next) {
+        return new Repair(id, selector, idempotencyKey, requestDigest, createdMillis, plan, next);
+    }
+
+    Repair withPlan(Plan next) {
+        return new Repair(id, selector, idempotencyKey, requestDigest, createdMillis, next, state);
+    }
+
+    public @Nullable Committed findCommit() {
+        return state instanceof Done done ? done.commit() : state instanceof Committed commit ? commit : null;
+    }
+
+    /** Returns whether the repair can still be cancelled. */
+    boolean isUncommitted() {
+        return state instanceof Unapplied || state instanceof Queued;
+    }
+
+    boolean isOpen() {
+        return isUncommitted() || state instanceof Committed;
+    }
+}

@@ -1,0 +1,167 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.FinishReport;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the repairs for one term of the coordinator: which have a run, and when one commits, finishes or is refused.
+ * It has at most one command of its own in the log, and changes no run meanwhile. So an attempt whose commit record may
+ * be in the log is never aborted.
+ */
+final class RepairScheduler {
+    /** Each run holds its closure in the memory of every group's leader. Other plans are traced again on demand. */
+    private static final int MAX_PLAN_RUNS = 3;
+
+    private final LogNodeContext node;
+    private final MetadataState state;
+    private final GroupReports groups;
+    private final Supplier<Stamp> createStamp;
+    private final BiConsumer<MetadataCommand, Consumer<CommandResult>> propose;
+    private final Map<Long, RunControl> runs = new TreeMap<>();
+
+    /** The plans that were last looked at, the most recent last. */
+    private final LinkedHashSet<Long> recentPlanIds = new LinkedHashSet<>();
+
+    private boolean proposing;
+
+    RepairScheduler(LogNodeContext node, MetadataState state, GroupReports groups, Supplier<Stamp> createStamp,
+            BiConsumer<MetadataCommand, Consumer<CommandResult>> propose) {
+        this.node = node;
+        this.state = state;
+        this.groups = groups;
+        this.createStamp = createStamp;
+        this.propose = propose;
+    }
+
+    Collection<RunControl> getRuns() {
+        return runs.values();
+    }
+
+    @Nullable RunControl findRun(long repairId) {
+        return runs.get(repairId);
+    }
+
+    boolean isProposing() {
+        return proposing;
+    }
+
+    void keepPlanTraced(long repairId) {
+        recentPlanIds.addLast(repairId);
+        if (recentPlanIds.size() > MAX_PLAN_RUNS) {
+            recentPlanIds.removeFirst();
+        }
+    }
+
+    void reconcile() {
+        if (proposing) {
+            return;
+        }
+        Repair current = state.findCurrent();
+        if (current != null && current.state() instanceof Repair.Committed commit) {
+            runs.clear();
+            finishRepair(current, commit);
+            return;
+        }
+        selectRuns(current);
+        for (Repair repair : state.getRepairs()) {
+            RunControl run = runs.get(repair.id());
+            if (repair.state() instanceof Repair.Unapplied
+                    && node.clusterClock().getMillis() - repair.createdMillis() > RepairStatus.PLAN_LIFETIME_MILLIS) {
+                proposeCommand(new MetadataCommand.Cancel(repair.id(), "the plan was not applied within 7 days"));
+            } else if (run != null) {
+                advanceRun(repair, run, repair == current);
+            }
+            if (proposing) {
+                return;
+            }
+        }
+    }
+
+    private void selectRuns(@Nullable Repair current) {
+        List<Repair> selected = new ArrayList<>(state.getRepairs().stream()
+                .filter(repair -> repair.state() instanceof Repair.Unapplied)
+                .filter(repair -> repair.plan() == null || recentPlanIds.contains(repair.id()))
+                .sorted(Comparator.comparing(repair -> repair.plan() != null))
+                .limit(MAX_PLAN_RUNS)
+                .toList());
+        if (current != null) {
+            selected.add(current);
+        }
+        List<ControlMessage.Leader> leaders = groups.getLeaders();
+        int epoch = state.getEpoch();
+        runs.keySet().retainAll(selected.stream().map(Repair::id).toList());
+        runs.values().removeIf(run -> !run.getSetup().leaders().equals(leaders)
+                || run.getSetup().epoch() != epoch + 1
+                || (run.getPhase() != ControlMessage.RunPhase.TRACE && (current == null || current.id() != run.getSetup().repairId())));
+        if (!groups.allMatch(report -> report.finish().epoch() == epoch)) {
+            return;
+        }
+        for (Repair repair : selected) {
+            runs.computeIfAbsent(repair.id(), _ -> new RunControl(
+                    createStamp.get(),
+                    new ControlMessage.RunSetup(repair.id(), epoch + 1, repair.selector(),
+                            repair.createdMillis() - node.retentionMillis(), leaders),
+                    groups,
+                    node.getMonotonicMillis()));
+        }
+    }
+
+    private void advanceRun(Repair repair, RunControl run, boolean applying) {
+        if (!run.getRefusal().isEmpty()) {
+            proposeCommand(new MetadataCommand.Cancel(repair.id(), run.getRefusal()));
+            return;
+        }
+        if (run.findPreparedAttempt() == null) {
+            run.advance(applying, node.getMonotonicMillis(), createStamp);
+        }
+        TraceCounts counts = run.getCompleteCounts();
+        Stamp attempt = run.findPreparedAttempt();
+        if (counts == null) {
+            return;
+        }
+        if (repair.plan() == null) {
+            if (!applying) {
+                keepPlanTraced(repair.id());
+            }
+            long durationMillis = node.clusterClock().getMillis() - repair.createdMillis();
+            proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis)));
+        } else if (repair.state() instanceof Repair.Queued queued && counts.taintedRequests() > queued.maxTaintedRequests()) {
+            proposeCommand(new MetadataCommand.Suspend(repair.id(), "stopped before the commit: the closure has "
+                    + counts.taintedRequests() + " requests, and at most " + queued.maxTaintedRequests() + " were approved"));
+            keepPlanTraced(repair.id());
+        } else if (attempt != null) {
+            proposeCommand(new MetadataCommand.Commit(repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts)));
+        }
+    }
+
+    private void finishRepair(Repair repair, Repair.Committed commit) {
+        if (groups.allMatch(report -> report.finish().epoch() == commit.epoch()
+                && report.finish().activity().waitingFor().isEmpty())) {
+            List<FinishReport> reports = groups.streamReports().map(ControlMessage.GroupReport::finish).toList();
+            proposeCommand(new MetadataCommand.Finish(repair.id(), new Repair.Done(
+                    commit,
+                    reports.stream().mapToLong(FinishReport::changedFields).sum(),
+                    reports.stream().mapToLong(FinishReport::longestHoldMillis).max().orElse(0),
+                    node.clusterClock().getMillis())));
+        }
+    }
+
+    private void proposeCommand(MetadataCommand command) {
+        proposing = true;
+        propose.accept(command, _ -> proposing = false);
+    }
+}

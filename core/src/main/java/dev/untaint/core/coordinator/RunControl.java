@@ -1,0 +1,167 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.RunPhase;
+import dev.untaint.core.message.ControlMessage.RunReport;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's side of one run. It is not durable: an attempt without a commit record is aborted.
+ *
+ * <pre>
+ * TRACE -> STAGE -> FENCE -> PREPARE -> (commit record)
+ *            ^--------+---------+       (timeout)
+ * </pre>
+ */
+final class RunControl {
+    private static final long PLAN_REFRESH_MILLIS = 2_000;
+
+    /** The fenced round takes about as long as the round before it. */
+    private static final long SHORT_ROUND_MILLIS = 30;
+
+    /** Rounds that have stopped getting shorter are accepted up to this length. */
+    private static final long ACCEPTABLE_ROUND_MILLIS = 250;
+
+    private static final int MAX_STAGE_ROUNDS = 12;
+    private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 500;
+
+    /** Longer than a group takes to close a stuck shard and to outwait its lease, so a repair cannot starve. */
+    private static final long MAX_ATTEMPT_TIMEOUT_MILLIS = 16_000;
+
+    private final Stamp id;
+    private final ControlMessage.RunSetup setup;
+    private final GroupReports groups;
+    private RunPhase phase = RunPhase.TRACE;
+    private @Nullable Stamp attempt;
+    private long round = 1;
+    private long roundStartMillis;
+    private long previousRoundMillis = Long.MAX_VALUE;
+    private int stageRoundCount;
+    private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
+    private @Nullable TraceCounts completeCounts;
+    private List<String> lastAbortCauses = List.of();
+
+    RunControl(Stamp id, ControlMessage.RunSetup setup, GroupReports groups, long nowMillis) {
+        this.id = id;
+        this.setup = setup;
+        this.groups = groups;
+        this.roundStartMillis = nowMillis;
+    }
+
+    ControlMessage.RunSetup getSetup() {
+        return setup;
+    }
+
+    RunPhase getPhase() {
+        return phase;
+    }
+
+    /** Returns the counts of the last complete round, or null if there is none. */
+    @Nullable TraceCounts getCompleteCounts() {
+        return completeCounts;
+    }
+
+    TraceCounts getCounts() {
+        return streamReports().map(RunReport::counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
+    }
+
+    String getRefusal() {
+        return streamReports().map(RunReport::refusal).filter(refusal -> !refusal.isEmpty()).findFirst().orElse("");
+    }
+
+    /** Returns the attempt if every group is prepared for it. */
+    @Nullable Stamp findPreparedAttempt() {
+        return phase == RunPhase.PREPARE && groups.allMatch(report -> Objects.equals(attempt, report.prepared())) ? attempt : null;
+    }
+
+    /** Takes the next step that the reports allow. Only an {@code applying} run goes beyond tracing. */
+    void advance(boolean applying, long nowMillis, Supplier<Stamp> createStamp) {
+        long elapsedMillis = nowMillis - roundStartMillis;
+        if (attempt != null && elapsedMillis > attemptTimeoutMillis) {
+            lastAbortCauses = describeWaits();
+            attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
+            stageRoundCount = 0;
+            startRound(RunPhase.STAGE, null, nowMillis);
+            return;
+        }
+        if (phase == RunPhase.PREPARE || !isRoundComplete()) {
+            return;
+        }
+        completeCounts = getCounts();
+        if (phase == RunPhase.FENCE) {
+            phase = RunPhase.PREPARE;
+        } else if (phase == RunPhase.STAGE) {
+            boolean converged = elapsedMillis <= SHORT_ROUND_MILLIS
+                    || (elapsedMillis >= previousRoundMillis && elapsedMillis <= ACCEPTABLE_ROUND_MILLIS)
+                    || ++stageRoundCount >= MAX_STAGE_ROUNDS;
+            previousRoundMillis = elapsedMillis;
+            startRound(converged ? RunPhase.FENCE : RunPhase.STAGE, converged ? createStamp.get() : null, nowMillis);
+        } else if (applying || elapsedMillis >= PLAN_REFRESH_MILLIS) {
+            startRound(applying ? RunPhase.STAGE : RunPhase.TRACE, null, nowMillis);
+        }
+    }
+
+    private void startRound(RunPhase nextPhase, @Nullable Stamp nextAttempt, long nowMillis) {
+        phase = nextPhase;
+        attempt = nextAttempt;
+        round++;
+        roundStartMillis = nowMillis;
+    }
+
+    /**
+     * Each report is a consistent state of its group, and its counts only grow. So if all agree on how many batches
+     * each group has found, none is in transit or untraced.
+     */
+    private boolean isRoundComplete() {
+        List<RunReport> reports = streamReports().toList();
+        return reports.size() == setup.leaders().size()
+                && reports.stream().allMatch(report -> report.settledRound() == round
+                        && Arrays.equals(report.batchCounts(), reports.getFirst().batchCounts()));
+    }
+
+    ControlMessage.RunDirective createDirective(int group) {
+        return new ControlMessage.RunDirective(id, findReport(group) == null ? setup : null, round, phase, attempt);
+    }
+
+    /** Returns a value that changes with each step that the groups must hear of at once. */
+    List<Object> getVersion() {
+        return List.of(id, round, phase);
+    }
+
+    /** Returns a number that changes with progress. Rounds that only lead to another abort are none. */
+    long getProgress() {
+        return lastAbortCauses.isEmpty() ? round + streamReports().mapToLong(report -> report.activity().progress()).sum() : 0;
+    }
+
+    List<String> describeWaits() {
+        List<String> names = new ArrayList<>(groups.describeSilentGroups());
+        streamReports().forEach(report -> names.addAll(report.activity().waitingFor()));
+        if (names.isEmpty()) {
+            names.addAll(lastAbortCauses);
+        }
+        return names.isEmpty() ? groups.describeGroups(this::isLagging) : names;
+    }
+
+    private boolean isLagging(int group) {
+        RunReport report = findReport(group);
+        boolean allSettled = streamReports().filter(other -> other.settledRound() == round).count() == setup.leaders().size();
+        return allSettled || report == null || report.settledRound() != round;
+    }
+
+    private @Nullable RunReport findReport(int group) {
+        ControlMessage.GroupReport report = groups.findReport(group);
+        return report == null ? null : report.runs().stream().filter(run -> run.id().equals(id)).findFirst().orElse(null);
+    }
+
+    private Stream<RunReport> streamReports() {
+        return groups.streamReports().flatMap(report -> report.runs().stream()).filter(run -> run.id().equals(id));
+    }
+}

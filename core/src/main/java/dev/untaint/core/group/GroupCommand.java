@@ -1,0 +1,43 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.MemberBatch;
+
+/** An entry of a log group's replicated log. */
+sealed interface GroupCommand {
+    Codec<GroupCommand> CODEC = Codecs.get(GroupCommand.class);
+
+    @Tag(0)
+    record Open(int shardId, StreamMessage.OpenStream owner) implements GroupCommand {}
+
+    @Tag(1)
+    record AppendRecords(int shardId, long timeMillis, StreamMessage.Append append) implements GroupCommand {}
+
+    @Tag(2)
+    record Close(int shardId, long writerEpoch) implements GroupCommand {}
+
+    /** Adds to the saved members, after discarding those of any other run. */
+    @Tag(3)
+    record SaveMembers(Stamp runId, MemberBatch batch) implements GroupCommand {}
+
+    /** The closure of {@code repair} has no batches: it takes the saved members. */
+    @Tag(4)
+    record Prepare(PreparedRepair repair) implements GroupCommand {}
+
+    @Tag(5)
+    record Decide(Stamp attempt, boolean committed) implements GroupCommand {}
+
+    @Tag(6)
+    record DiscardMembers(Stamp runId) implements GroupCommand {}
+
+    @Tag(7)
+    record Expire(long offset, long beforeMillis, int obsoleteEpoch) implements GroupCommand {}
+
+    /** Changes nothing. Its commit proves that the leader's state was current. */
+    @Tag(8)
+    record Barrier() implements GroupCommand {}
+}

@@ -1,0 +1,154 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.StreamMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader role of a log group for one term: routes messages to sessions and runs, and reports to the coordinator. */
+final class GroupLeader {
+    private static final long REPORT_MILLIS = 200;
+
+    /** After this long without a directive, reports go to every node of the metadata group. */
+    private static final long COORDINATOR_TIMEOUT_MILLIS = 600;
+
+    private final GroupTerm term;
+    private final Map<Integer, ShardSession> sessions = new LinkedHashMap<>();
+    private final RepairParticipant participant;
+    private final List<Consumer<Boolean>> barriers = new ArrayList<>();
+    private @Nullable Topology topology;
+    private List<Object> reportedState = List.of();
+    private long reportMillis;
+    private int coordinatorNodeId = -1;
+    private long directiveMillis;
+
+    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber) {
+        term = new GroupTerm(node, state, log, termNumber, this::reconcile);
+        participant = new RepairParticipant(term, sessions.values());
+        addSessions();
+    }
+
+    private void addSessions() {
+        Topology current = term.node.topology().get();
+        if (current != topology) {
+            topology = current;
+            for (ShardInfo shard : current.getShards()) {
+                if (shard.group() == term.node.getGroup()) {
+                    sessions.computeIfAbsent(shard.id(), _ -> new ShardSession(term, shard, this::reconcileIfActive));
+                }
+            }
+        }
+    }
+
+    void onApplied() {
+        term.onApplied();
+    }
+
+    void stop() {
+        term.loop.stop();
+        barriers.forEach(callback -> callback.accept(false));
+        barriers.clear();
+    }
+
+    Collection<TraceRun> getRuns() {
+        return participant.getRuns();
+    }
+
+    void confirmLeadership(Consumer<Boolean> callback) {
+        barriers.add(callback);
+        term.propose(new GroupCommand.Barrier(), () -> barriers.removeFirst().accept(true));
+    }
+
+    void onShardMessage(int shardId, StreamMessage.FromShard message) {
+        ShardSession session = sessions.get(shardId);
+        if (session == null) {
+            return;
+        }
+        switch (message) {
+            case StreamMessage.Append append -> session.getStream().onAppend(append);
+            case StreamMessage.OpenStream open -> session.getStream().onOpen(open);
+            case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
+            case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
+            case StreamMessage.ShardStatus status -> {
+                if (session.onStatus(status)) {
+                    reconcileIfActive();
+                }
+            }
+        }
+    }
+
+    void onControlMessage(int senderNodeId, ControlMessage message) {
+        switch (message) {
+            case ControlMessage.GroupDirective directive -> {
+                if (participant.onDirective(directive)) {
+                    coordinatorNodeId = senderNodeId;
+                    directiveMillis = term.node.getMonotonicMillis();
+                    term.loop.requestRun();
+                }
+            }
+            case ControlMessage.Members members -> {
+                TraceRun run = participant.findRun(members.runId());
+                if (run != null) {
+                    run.onMembers(NodeIds.getGroup(senderNodeId), members);
+                    term.loop.requestRun();
+                }
+            }
+            case ControlMessage.MembersAck ack -> {
+                TraceRun run = participant.findRun(ack.runId());
+                if (run != null) {
+                    run.onAck(NodeIds.getGroup(senderNodeId), ack);
+                }
+            }
+            case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
+        }
+    }
+
+    private void reconcileIfActive() {
+        if (participant.isActive()) {
+            term.loop.requestRun();
+        }
+    }
+
+    private void reconcile() {
+        addSessions();
+        participant.reconcile();
+        sendReport();
+    }
+
+    /** Sends a report at once if it lets the coordinator take its next step, and otherwise periodically. */
+    private void sendReport() {
+        long now = term.node.getMonotonicMillis();
+        ControlMessage.GroupReport report = participant.createReport();
+        List<Object> decisiveState = new ArrayList<>();
+        decisiveState.add(Objects.requireNonNullElse(report.prepared(), Stamp.ZERO));
+        decisiveState.add(report.finish().activity().waitingFor().isEmpty() ? report.finish().epoch() : 0);
+        for (ControlMessage.RunReport run : report.runs()) {
+            if (run.settledRound() > 0) {
+                decisiveState.add(List.of(run.id(), run.settledRound(), Arrays.stream(run.batchCounts()).sum()));
+            }
+        }
+        if (decisiveState.equals(reportedState) && now - reportMillis < REPORT_MILLIS) {
+            return;
+        }
+        reportedState = decisiveState;
+        reportMillis = now;
+        if (coordinatorNodeId >= 0 && now - directiveMillis < COORDINATOR_TIMEOUT_MILLIS) {
+            term.node.send(coordinatorNodeId, report);
+        } else {
+            term.node.sendToReplicas(NodeIds.METADATA_GROUP, report);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.MemberBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable state of a log group at a checkpoint, apart from its history.
+ *
+ * @param commits every committed repair
+ * @param committed the committed repairs whose closures are still needed
+ * @param expiredBeforeMillis records from this time on have not expired
+ */
+public record GroupSnapshot(
+        List<StreamState> streams,
+        List<StreamMessage.Commit> commits,
+        List<PreparedRepair> committed,
+        @Nullable PreparedRepair prepared,
+        Stamp savedRunId,
+        List<MemberBatch> savedMembers,
+        long expiredOffset,
+        long expiredBeforeMillis) {
+    public static final GroupSnapshot EMPTY =
+            new GroupSnapshot(List.of(), List.of(), List.of(), null, Stamp.ZERO, List.of(), 0, 0);
+
+    public GroupSnapshot withCommitted(List<PreparedRepair> repairs) {
+        return new GroupSnapshot(
+                streams, commits, repairs, prepared, savedRunId, savedMembers, expiredOffset, expiredBeforeMillis);
+    }
+}

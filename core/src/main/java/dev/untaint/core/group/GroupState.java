@@ -1,0 +1,175 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.group.GroupCommand.AppendRecords;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.HistoryWriter;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a log group. It changes only by commands, deterministically, on the owner thread. A command
+ * whose precondition no longer holds changes nothing.
+ */
+final class GroupState {
+    private final HistoryWriter history;
+    private final Map<Integer, StreamState> streams = new HashMap<>();
+    private final List<StreamMessage.Commit> commits;
+    private final List<PreparedRepair> committed;
+    private final List<MemberBatch> savedMembers;
+    private @Nullable PreparedRepair prepared;
+    private Stamp savedRunId;
+    private long expiredOffset;
+    private long expiredBeforeMillis;
+
+    GroupState(GroupSnapshot snapshot, HistoryWriter history) {
+        this.history = history;
+        snapshot.streams().forEach(stream -> streams.put(stream.shardId(), stream));
+        commits = new ArrayList<>(snapshot.commits());
+        committed = new ArrayList<>(snapshot.committed());
+        savedMembers = new ArrayList<>(snapshot.savedMembers());
+        prepared = snapshot.prepared();
+        savedRunId = snapshot.savedRunId();
+        expiredOffset = snapshot.expiredOffset();
+        expiredBeforeMillis = snapshot.expiredBeforeMillis();
+    }
+
+    GroupSnapshot createSnapshot() {
+        return new GroupSnapshot(List.copyOf(streams.values()), List.copyOf(commits), List.copyOf(committed), prepared,
+                savedRunId, List.copyOf(savedMembers), expiredOffset, expiredBeforeMillis);
+    }
+
+    void apply(GroupCommand command) {
+        switch (command) {
+            case GroupCommand.Open(int shardId, var owner) -> streams.put(shardId, getStream(shardId).withOwner(owner));
+            case AppendRecords append -> applyAppend(append);
+            case GroupCommand.Close(int shardId, long writerEpoch) -> {
+                if (getStream(shardId).writerEpoch() == writerEpoch) {
+                    streams.put(shardId, getStream(shardId).withClose());
+                }
+            }
+            case GroupCommand.SaveMembers(Stamp runId, MemberBatch batch) -> {
+                selectSavedRun(runId);
+                savedMembers.add(batch);
+            }
+            case GroupCommand.Prepare(PreparedRepair repair) -> {
+                selectSavedRun(repair.runId());
+                prepared = repair.withMembers(savedMembers);
+            }
+            case GroupCommand.Decide decision -> applyDecision(decision);
+            case GroupCommand.DiscardMembers(Stamp runId) -> {
+                if (runId.equals(savedRunId)) {
+                    selectSavedRun(Stamp.ZERO);
+                }
+            }
+            case GroupCommand.Expire expiry -> applyExpiry(expiry);
+            case GroupCommand.Barrier _ -> {}
+        }
+    }
+
+    private void applyAppend(AppendRecords command) {
+        StreamState stream = getStream(command.shardId());
+        StreamMessage.Append append = command.append();
+        if (stream.accepts(append)) {
+            if (append.recordCount() > 0) {
+                history.append(command.shardId(), append.firstPosition(), append.records(), command.timeMillis());
+            }
+            streams.put(command.shardId(), stream.withAppend(append));
+        }
+    }
+
+    private void selectSavedRun(Stamp runId) {
+        if (!runId.equals(savedRunId)) {
+            savedRunId = runId;
+            savedMembers.clear();
+        }
+    }
+
+    private void applyDecision(GroupCommand.Decide decision) {
+        if (prepared == null || !prepared.attempt().equals(decision.attempt())) {
+            return;
+        }
+        if (decision.committed()) {
+            Closure closure = prepared.closure();
+            committed.add(prepared);
+            commits.add(new StreamMessage.Commit(closure.epoch(), closure.repairId(), closure.selector().toMillis()));
+            selectSavedRun(Stamp.ZERO);
+        }
+        prepared = null;
+    }
+
+    private void applyExpiry(GroupCommand.Expire expiry) {
+        expiredOffset = Math.max(expiredOffset, expiry.offset());
+        expiredBeforeMillis = Math.max(expiredBeforeMillis, expiry.beforeMillis());
+        history.expire(expiredOffset);
+        committed.removeIf(repair -> isObsolete(repair.closure(), expiry.obsoleteEpoch()));
+    }
+
+    boolean isObsolete(Closure closure, int obsoleteEpoch) {
+        return closure.epoch() <= obsoleteEpoch && closure.endOffset() <= expiredOffset;
+    }
+
+    History getHistory() {
+        return history;
+    }
+
+    StreamState getStream(int shardId) {
+        StreamState stream = streams.get(shardId);
+        return stream != null ? stream : StreamState.createEmpty(shardId);
+    }
+
+    Collection<StreamState> getStreams() {
+        return streams.values();
+    }
+
+    int getEpoch() {
+        return commits.size();
+    }
+
+    List<StreamMessage.Commit> getCommitsAfter(int epoch) {
+        return List.copyOf(commits.subList(Math.min(epoch, commits.size()), commits.size()));
+    }
+
+    /** Returns the retained closures of the repairs before {@code epoch}, in epoch order. */
+    List<Closure> getClosuresBefore(int epoch) {
+        return committed.stream().map(PreparedRepair::closure).filter(closure -> closure.epoch() < epoch).toList();
+    }
+
+    List<Closure> getClosures() {
+        return getClosuresBefore(Integer.MAX_VALUE);
+    }
+
+    @Nullable PreparedRepair getPrepared() {
+        return prepared;
+    }
+
+    /** Returns the last committed repair if a shard still has work for it. */
+    @Nullable PreparedRepair findUnfinished() {
+        if (committed.isEmpty()) {
+            return null;
+        }
+        PreparedRepair last = committed.getLast();
+        boolean unfinished = last.shardsWithWork().stream()
+                .anyMatch(shardId -> getStream(shardId).summary().finishedEpoch() < last.closure().epoch());
+        return unfinished ? last : null;
+    }
+
+    Stamp getSavedRunId() {
+        return savedRunId;
+    }
+
+    long getExpiredOffset() {
+        return expiredOffset;
+    }
+
+    long getExpiredBeforeMillis() {
+        return expiredBeforeMillis;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.ReconcileLoop;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.history.CorruptHistoryException;
+import dev.untaint.core.log.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What the parts of a group's leader share during one term. It runs on the owner thread. */
+final class GroupTerm {
+    final LogNodeContext node;
+    final GroupState state;
+    final ReplicatedLog log;
+    final long number;
+    final ReconcileLoop loop;
+
+    /** One entry for each unapplied proposal. The log applies them in order. */
+    private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
+
+    private long stampCount;
+
+    GroupTerm(LogNodeContext node, GroupState state, ReplicatedLog log, long number, Runnable reconcile) {
+        this.node = node;
+        this.state = state;
+        this.log = log;
+        this.number = number;
+        this.loop = new ReconcileLoop(node.environment().clock(), reconcile);
+    }
+
+    /** Runs {@code onApplied} right after {@code command} is applied, unless the term ends first. */
+    void propose(GroupCommand command, Runnable onApplied) {
+        continuations.add(onApplied);
+        log.propose(number, GroupCommand.CODEC.encode(command));
+    }
+
+    void onApplied() {
+        continuations.remove().run();
+    }
+
+    Stamp createStamp() {
+        return new Stamp(number, ++stampCount);
+    }
+
+    /** Reads the history on another thread. The callbacks run only if the term still lasts. */
+    <T> void submitRead(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        node.environment().background().submit(
+                task,
+                result -> {
+                    if (!loop.isStopped()) {
+                        onSuccess.accept(result);
+                    }
+                },
+                error -> {
+                    if (loop.isStopped()) {
+                        return;
+                    }
+                    if (error instanceof CorruptHistoryException) {
+                        log.reportCorruption(error.toString());
+                    } else {
+                        onFailure.accept(error);
+                    }
+                });
+    }
+}

@@ -1,0 +1,118 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.HistoryWriter;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.log.ReplicatedStateMachine;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Closure;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a log group. It runs on the log node's owner thread.
+ *
+ * <p>Every replica applies the log to its {@link GroupState} and history. This class is the one place that changes the
+ * role: follower to leader when the log says so, and back. All that a leader holds beyond the state is lost with its
+ * term, and its successor rebuilds it from the state and from the shards' and the coordinator's repeated messages.
+ */
+public final class LogGroup implements ReplicatedStateMachine {
+    private final LogNodeContext node;
+    private final ReplicatedLog log;
+    private final GroupState state;
+    private @Nullable GroupLeader leader;
+
+    /** {@code snapshot} and {@code history} come from the same checkpoint. */
+    public LogGroup(LogNodeContext node, ReplicatedLog log, GroupSnapshot snapshot, HistoryWriter history) {
+        this.node = node;
+        this.log = log;
+        this.state = new GroupState(snapshot, history);
+    }
+
+    @Override
+    public void apply(List<byte[]> commands) {
+        for (byte[] command : commands) {
+            state.apply(GroupCommand.CODEC.decode(command));
+            if (leader != null) {
+                leader.onApplied();
+            }
+        }
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        onLeadershipLost();
+        leader = new GroupLeader(node, state, log, term);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        GroupLeader previous = leader;
+        leader = null;
+        if (previous != null) {
+            previous.stop();
+        }
+    }
+
+    public void onMessage(int senderNodeId, Message message) {
+        if (message instanceof StreamMessage.FromShard request) {
+            if (leader != null) {
+                leader.onShardMessage(senderNodeId, request);
+            } else {
+                node.send(senderNodeId, new StreamMessage.NotLeader(log.getLeaderReplica()));
+            }
+        } else if (leader != null && message instanceof ControlMessage control) {
+            leader.onControlMessage(senderNodeId, control);
+        }
+    }
+
+    public GroupSnapshot createSnapshot() {
+        return state.createSnapshot();
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Calls back with true once this replica is known to hold everything that was acknowledged before the call. */
+    public void confirmLeadership(Consumer<Boolean> callback) {
+        if (leader == null) {
+            callback.accept(false);
+        } else {
+            leader.confirmLeadership(callback);
+        }
+    }
+
+    public History getHistory() {
+        return state.getHistory();
+    }
+
+    public List<StreamState> getStreams() {
+        return List.copyOf(state.getStreams());
+    }
+
+    /** Returns whether this group has committed the repair, even if its closure has expired since. */
+    public boolean hasCommitted(long repairId) {
+        return state.getCommitsAfter(0).stream().anyMatch(commit -> commit.repairId() == repairId);
+    }
+
+    /** Returns the retained closures of the repairs before {@code epoch}, in epoch order. */
+    public List<Closure> getClosuresBefore(int epoch) {
+        return state.getClosuresBefore(epoch);
+    }
+
+    /** Returns the closure of a committed repair, or what a run has found so far, or null. */
+    public @Nullable Closure findClosure(long repairId) {
+        Stream<Closure> traced = leader == null ? Stream.of() : leader.getRuns().stream()
+                .filter(run -> run.getRepairId() == repairId)
+                .map(run -> run.createClosure(run.getMembers()));
+        return Stream.concat(state.getClosures().stream().filter(closure -> closure.repairId() == repairId), traced)
+                .findFirst()
+                .orElse(null);
+    }
+}

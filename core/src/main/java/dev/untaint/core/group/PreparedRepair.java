@@ -1,0 +1,18 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import java.util.List;
+
+/** All that a new leader needs to activate a repair. */
+public record PreparedRepair(Stamp runId, Stamp attempt, Closure closure, List<Integer> shardsWithWork) {
+    PreparedRepair withMembers(List<MemberBatch> batches) {
+        return new PreparedRepair(
+                runId,
+                attempt,
+                new Closure(closure.repairId(), closure.epoch(), closure.selector(), List.copyOf(batches),
+                        closure.firstOffset(), closure.endOffset()),
+                shardsWithWork);
+    }
+}

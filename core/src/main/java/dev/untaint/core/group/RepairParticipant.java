@@ -1,0 +1,198 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.GroupDirective;
+import dev.untaint.core.message.ControlMessage.RunDirective;
+import dev.untaint.core.message.StreamSummary;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the coordinator's directives: keeps the runs, and is this group's participant in the two-phase commit. It
+ * lasts for one term. A successor finds a prepared or committed repair in the log, and has no runs.
+ */
+final class RepairParticipant {
+    private final GroupTerm term;
+    private final Collection<ShardSession> sessions;
+    private final HistoryExpiry expiry;
+    private final Map<Stamp, TraceRun> runs = new TreeMap<>();
+    private GroupDirective directive = new GroupDirective(Stamp.ZERO, null, List.of(), 0, 0);
+
+    /** The run whose tracer fills the feeds. It outlives its entry in {@link #runs} once it is prepared. */
+    private Stamp feedRunId = Stamp.ZERO;
+
+    private @Nullable TracerDriver feedDriver;
+
+    /** The repair of a Prepare command that is proposed and not yet applied. */
+    private @Nullable PreparedRepair preparing;
+
+    private boolean proposing;
+    private boolean active;
+
+    RepairParticipant(GroupTerm term, Collection<ShardSession> sessions) {
+        this.term = term;
+        this.sessions = sessions;
+        this.expiry = new HistoryExpiry(term);
+    }
+
+    /** Returns whether a repair is waiting for this group's shards. */
+    boolean isActive() {
+        return active;
+    }
+
+    @Nullable TraceRun findRun(Stamp runId) {
+        return runs.get(runId);
+    }
+
+    Collection<TraceRun> getRuns() {
+        return runs.values();
+    }
+
+    /** Returns whether {@code next} is the newest directive. */
+    boolean onDirective(GroupDirective next) {
+        if (!next.stamp().isAfter(directive.stamp())) {
+            return false;
+        }
+        directive = next;
+        runs.keySet().retainAll(next.runs().stream().map(RunDirective::id).toList());
+        for (RunDirective runDirective : next.runs()) {
+            TraceRun run = runs.get(runDirective.id());
+            ControlMessage.RunSetup setup = runDirective.setup();
+            if (run != null) {
+                run.setDirective(runDirective);
+            } else if (setup != null
+                    && setup.leaders().get(term.node.getGroup()).term() == term.number
+                    && setup.epoch() == term.state.getEpoch() + 1) {
+                runs.put(runDirective.id(),
+                        new TraceRun(term, runDirective, setup, expiry.getCoveredFromMillis(setup.retainedFromMillis())));
+            }
+        }
+        return true;
+    }
+
+    void reconcile() {
+        TraceRun staging = runs.values().stream().filter(TraceRun::isStaging).findFirst().orElse(null);
+        proposeTransition(staging);
+        PreparedRepair undecided = preparing != null ? preparing : term.state.getPrepared();
+        PreparedRepair fixed = undecided != null ? undecided : term.state.findUnfinished();
+        Stamp fence = undecided != null ? undecided.attempt() : staging != null ? staging.getDirective().attempt() : null;
+        ControlMessage.Decision commit = directive.commit();
+        active = staging != null || fixed != null || (commit != null && !commit.done());
+
+        selectFeedDriver(fixed, staging);
+        int feedEpoch = feedDriver == null ? 0 : feedDriver.getEpoch();
+        for (ShardSession session : sessions) {
+            session.updateFeed(feedEpoch, feedDriver != null && (fixed == null || fixed.shardsWithWork().contains(session.getId())));
+            if (active) {
+                session.closeIfUnresponsive(fence);
+            }
+            session.sendDirective(fence, feedEpoch, active);
+        }
+        for (TraceRun run : runs.values()) {
+            run.reconcile(sessions);
+            if (run.getDriver() != feedDriver) {
+                run.getDriver().advance(List.of(), false);
+            }
+        }
+        if (feedDriver != null) {
+            feedDriver.advance(sessions, fixed != null);
+        }
+        expiry.reconcile(directive, sessions);
+    }
+
+    /** Proposes the next step of the two-phase commit, one at a time. */
+    private void proposeTransition(@Nullable TraceRun staging) {
+        if (proposing) {
+            return;
+        }
+        PreparedRepair prepared = term.state.getPrepared();
+        Stamp savedRunId = term.state.getSavedRunId();
+        if (prepared != null) {
+            Stamp attempt = prepared.attempt();
+            ControlMessage.Decision commit = directive.commit();
+            boolean committed = commit != null && commit.attempt().equals(attempt);
+            boolean pending = directive.runs().stream().anyMatch(run -> attempt.equals(run.attempt()));
+            if (committed || (!pending && directive.stamp().isAfter(attempt))) {
+                propose(new GroupCommand.Decide(attempt, committed));
+            }
+        } else if (staging != null && staging.getDirective().phase() == ControlMessage.RunPhase.PREPARE) {
+            GroupCommand.Prepare prepare = staging.createPrepare(Objects.requireNonNull(staging.getDirective().attempt()));
+            preparing = prepare.repair();
+            propose(prepare);
+        } else if (!savedRunId.equals(Stamp.ZERO) && !runs.containsKey(savedRunId)) {
+            propose(new GroupCommand.DiscardMembers(savedRunId));
+        }
+    }
+
+    private void propose(GroupCommand command) {
+        proposing = true;
+        term.propose(command, () -> {
+            proposing = false;
+            preparing = null;
+            if (command instanceof GroupCommand.Decide decision && decision.committed()) {
+                runs.clear(); // They trace on top of the previous epoch.
+            }
+            term.loop.requestRun();
+        });
+    }
+
+    private void selectFeedDriver(@Nullable PreparedRepair fixed, @Nullable TraceRun staging) {
+        Stamp runId = fixed != null ? fixed.runId() : staging != null ? staging.getDirective().id() : Stamp.ZERO;
+        if (!runId.equals(feedRunId)) {
+            feedRunId = runId;
+            feedDriver = fixed != null
+                    ? TracerDriver.createFrozen(term, fixed.closure())
+                    : staging != null ? staging.getDriver() : null;
+            sessions.forEach(ShardSession::discardFeed);
+        }
+    }
+
+    ControlMessage.GroupReport createReport() {
+        PreparedRepair prepared = term.state.getPrepared();
+        return new ControlMessage.GroupReport(
+                term.createStamp(),
+                runs.values().stream().map(run -> run.createReport(sessions)).toList(),
+                prepared == null ? null : prepared.attempt(),
+                createFinishReport());
+    }
+
+    private ControlMessage.FinishReport createFinishReport() {
+        int epoch = term.state.getEpoch();
+        PreparedRepair unfinished = term.state.findUnfinished();
+        List<String> waitingFor = new ArrayList<>();
+        int minFinishedEpoch = epoch;
+        long changedFields = 0;
+        long longestHoldMillis = 0;
+        long progress = 0;
+        if (unfinished != null && feedDriver != null) {
+            progress = feedDriver.getCallCount();
+            if (!feedDriver.getRefusal().isEmpty()) {
+                waitingFor.add(feedDriver.getRefusal());
+            }
+        }
+        for (ShardSession session : sessions) {
+            StreamState stream = session.getStream().getState();
+            StreamSummary summary = stream.summary();
+            if (stream.writerEpoch() > 0) {
+                minFinishedEpoch = Math.min(minFinishedEpoch, summary.finishedEpoch());
+            }
+            if (summary.epoch() == epoch) {
+                changedFields += summary.changedFields();
+                longestHoldMillis = Math.max(longestHoldMillis, summary.longestHoldMillis());
+            }
+            boolean hasWork = unfinished != null && unfinished.shardsWithWork().contains(session.getId());
+            if (summary.finishedEpoch() < epoch && (hasWork || !session.getStream().isOffline())) {
+                waitingFor.add(session.describe());
+            }
+            progress += session.getProgress();
+        }
+        return new ControlMessage.FinishReport(
+                epoch, minFinishedEpoch, changedFields, longestHoldMillis, new ControlMessage.Activity(progress, waitingFor));
+    }
+}

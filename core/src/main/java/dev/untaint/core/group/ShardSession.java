@@ -1,0 +1,162 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.ShardDirective;
+import dev.untaint.core.message.StreamMessage.ShardStatus;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of one shard's part in repairs: its directives, its status and its feed. It lasts for one term. */
+final class ShardSession {
+    private static final long ACTIVE_RESEND_MILLIS = 100;
+    private static final long IDLE_RESEND_MILLIS = 2_000;
+
+    /** A shard that keeps its lease but ignores a repair for this long is closed. */
+    private static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
+
+    private final GroupTerm term;
+    private final ShardInfo shard;
+    private final StreamSession stream;
+    private long writerEpoch;
+    private @Nullable ShardStatus status;
+    private @Nullable ShardFeed feed;
+    private @Nullable ShardDirective directive;
+    private long directiveMillis;
+    private long statusMillis;
+    private long fenceMillis;
+
+    ShardSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
+        this.term = term;
+        this.shard = shard;
+        this.stream = new StreamSession(term, shard, onAppended);
+    }
+
+    int getId() {
+        return shard.id();
+    }
+
+    StreamSession getStream() {
+        return stream;
+    }
+
+    @Nullable ShardFeed getFeed() {
+        return feed;
+    }
+
+    void discardFeed() {
+        feed = null;
+    }
+
+    /** Returns whether the status differs from the last one. */
+    boolean onStatus(ShardStatus next) {
+        followOwner();
+        if (next.writerEpoch() != writerEpoch || (status != null && next.sequence() < status.sequence())) {
+            return false;
+        }
+        boolean changed = !next.equals(status);
+        status = next;
+        statusMillis = term.node.getMonotonicMillis();
+        if (feed != null) {
+            feed.onStatus(next);
+        }
+        return changed;
+    }
+
+    /** A new owner has nothing of its predecessor's. */
+    private void followOwner() {
+        if (writerEpoch != stream.getState().writerEpoch()) {
+            writerEpoch = stream.getState().writerEpoch();
+            status = null;
+            feed = null;
+            directive = null;
+            statusMillis = term.node.getMonotonicMillis();
+        }
+    }
+
+    /** Keeps a feed for the repair of {@code epoch} while the shard {@code mayHaveWork} that it has not loaded. */
+    void updateFeed(int epoch, boolean mayHaveWork) {
+        followOwner();
+        StreamState state = stream.getState();
+        boolean loaded = state.summary().finishedEpoch() >= epoch || (status != null && status.loadedEpoch() >= epoch);
+        if (!mayHaveWork || !state.open() || loaded) {
+            feed = null;
+        } else if (feed == null) {
+            feed = new ShardFeed(term, shard.id());
+        }
+    }
+
+    void sendDirective(@Nullable Stamp fence, int feedEpoch, boolean repairActive) {
+        StreamState state = stream.getState();
+        if (!state.open()) {
+            return;
+        }
+        long now = term.node.getMonotonicMillis();
+        int epoch = term.state.getEpoch();
+        StreamMessage.Feed feedState = feed == null ? null : new StreamMessage.Feed(
+                feed.getId(), feedEpoch, feedEpoch <= epoch && feed.isComplete() ? feed.getChunkCount() : -1);
+        boolean fenceChanged = directive == null || !Objects.equals(fence, directive.fence());
+        if (fenceChanged) {
+            fenceMillis = now;
+        }
+        boolean lagging = status == null || status.fence() != null || status.loadedEpoch() < epoch;
+        if (fenceChanged
+                || directive == null
+                || directive.epoch() != epoch
+                || !Objects.equals(feedState, directive.feed())
+                || now - directiveMillis >= (repairActive || lagging ? ACTIVE_RESEND_MILLIS : IDLE_RESEND_MILLIS)) {
+            directive = new ShardDirective(term.createStamp(), writerEpoch, epoch,
+                    term.state.getCommitsAfter(state.summary().finishedEpoch()), fence, feedState);
+            directiveMillis = now;
+            term.node.send(shard.id(), directive);
+        }
+        if (feed != null) {
+            feed.sendChunks();
+        }
+    }
+
+    /** Closes the stream if its owner is gone, deaf or stuck, so that a repair can go on without it. */
+    void closeIfUnresponsive(@Nullable Stamp fence) {
+        long now = term.node.getMonotonicMillis();
+        boolean ignoresFence = fence != null
+                && directive != null
+                && fence.equals(directive.fence())
+                && !hasAcknowledged(fence)
+                && now - fenceMillis > RESPONSE_TIMEOUT_MILLIS;
+        if (!stream.mayHoldLease() || ignoresFence || now - statusMillis > RESPONSE_TIMEOUT_MILLIS) {
+            stream.close();
+        }
+    }
+
+    private boolean hasAcknowledged(Stamp fence) {
+        return status != null && fence.equals(status.fence());
+    }
+
+    /** Returns whether the history holds every command step that the stream can have before {@code fence} ends. */
+    boolean isFenced(Stamp fence) {
+        return stream.isOffline()
+                || (status != null && hasAcknowledged(fence) && stream.getState().endPosition() >= status.fencePosition());
+    }
+
+    /** Returns whether the shard has its whole feed, and was alive at {@code aliveSinceMillis} or later. */
+    boolean isStaged(long aliveSinceMillis) {
+        return stream.isOffline()
+                || (feed != null && feed.isDelivered() && getProblem().isEmpty() && stream.getHeardMillis() >= aliveSinceMillis);
+    }
+
+    long getProgress() {
+        return (status == null ? 0 : status.repairProgress() + status.feedChunkCount())
+                + stream.getState().summary().finishedEpoch();
+    }
+
+    private String getProblem() {
+        return status == null ? "" : status.problem();
+    }
+
+    /** Returns the shard's name, with what is known to be wrong with it. */
+    String describe() {
+        String problem = stream.getState().open() ? getProblem() : "down";
+        return problem.isEmpty() ? shard.getName() : shard.getName() + " (" + problem + ")";
+    }
+}

@@ -1,0 +1,173 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.history.History;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.Append;
+import dev.untaint.core.message.StreamMessage.OpenStream;
+import dev.untaint.core.repair.Closure;
+import java.util.List;
+
+/**
+ * The leader's side of one stream: who owns it, its lease, and its appends and fetches. It lasts for one term.
+ *
+ * <p>The lease is counted from when an append is received, which is later than the shard counts it, and from the start
+ * of the term, because the previous leader may have granted one.
+ */
+final class StreamSession {
+    /** Beyond this backlog of the log, appends are dropped, and the shards resend them. */
+    private static final long MAX_PENDING_BYTES = 64 << 20;
+
+    private static final int FETCH_BYTES = 1 << 20;
+
+    private final GroupTerm term;
+    private final ShardInfo shard;
+    private final Runnable onAppended;
+    private long heardMillis;
+    private long proposedSequence;
+    private long fetchMillis = Long.MIN_VALUE;
+    private boolean changingOwner;
+    private boolean fetching;
+    private boolean ackScheduled;
+
+    StreamSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
+        this.term = term;
+        this.shard = shard;
+        this.onAppended = onAppended;
+        heardMillis = term.node.getMonotonicMillis();
+        proposedSequence = getState().sequence();
+    }
+
+    StreamState getState() {
+        return term.state.getStream(shard.id());
+    }
+
+    long getHeardMillis() {
+        return heardMillis;
+    }
+
+    long getFetchMillis() {
+        return fetchMillis;
+    }
+
+    boolean mayHoldLease() {
+        return !getState().released() && term.node.getMonotonicMillis() - heardMillis < Leases.EXPIRY_MILLIS;
+    }
+
+    /** Returns whether no process can append to the stream or answer for it without opening it first. */
+    boolean isOffline() {
+        return !getState().open() && !changingOwner && !mayHoldLease();
+    }
+
+    void onOpen(OpenStream request) {
+        StreamState stream = getState();
+        boolean sameProcess = request.processId() == stream.processId() && stream.writerEpoch() > 0;
+        if (changingOwner || (sameProcess ? request.openSequence() < stream.openSequence() : mayHoldLease())) {
+            return;
+        }
+        if (sameProcess && request.openSequence() == stream.openSequence()) {
+            sendOpened();
+            return;
+        }
+        changeOwner(new GroupCommand.Open(shard.id(), request), () -> {
+            heardMillis = term.node.getMonotonicMillis();
+            proposedSequence = 0;
+            sendOpened();
+        });
+    }
+
+    void close() {
+        StreamState stream = getState();
+        if (stream.open() && !changingOwner) {
+            changeOwner(new GroupCommand.Close(shard.id(), stream.writerEpoch()),
+                    () -> term.node.send(shard.id(), new StreamMessage.StreamClosed(stream.writerEpoch())));
+        }
+    }
+
+    private void changeOwner(GroupCommand command, Runnable onApplied) {
+        changingOwner = true;
+        term.propose(command, () -> {
+            changingOwner = false;
+            onApplied.run();
+            term.loop.requestRun();
+        });
+    }
+
+    private void sendOpened() {
+        StreamState stream = getState();
+        term.node.send(shard.id(), new StreamMessage.StreamOpened(term.number, stream.processId(), stream.openSequence(),
+                stream.writerEpoch(), stream.endPosition(), stream.idLimitMillis(), term.node.clusterClock().getMillis()));
+    }
+
+    void onAppend(Append append) {
+        StreamState stream = getState();
+        boolean current = append.writerEpoch() == stream.writerEpoch();
+        if (current && append.sequence() <= stream.sequence() && (stream.open() || stream.released())) {
+            scheduleAck();
+        } else if (append.writerEpoch() < stream.writerEpoch() || (current && !stream.open())) {
+            term.node.send(shard.id(), new StreamMessage.StreamClosed(append.writerEpoch()));
+        } else if (current
+                && !changingOwner
+                && append.sequence() == proposedSequence + 1
+                && term.log.getPendingBytes() < MAX_PENDING_BYTES) {
+            RecordView.validateRecords(append.records(), append.recordCount());
+            proposedSequence++;
+            heardMillis = term.node.getMonotonicMillis();
+            term.propose(new GroupCommand.AppendRecords(shard.id(), term.node.clusterClock().getMillis(), append), () -> {
+                if (getState().sequence() != append.sequence()) {
+                    close(); // The positions have a gap, so the shard must recover from the log.
+                }
+                scheduleAck();
+                onAppended.run();
+            });
+        }
+    }
+
+    /** One acknowledgement covers all of the shard's appends in an entry. */
+    private void scheduleAck() {
+        if (ackScheduled) {
+            return;
+        }
+        ackScheduled = true;
+        term.node.environment().clock().schedule(0, () -> {
+            ackScheduled = false;
+            StreamState stream = getState();
+            term.node.send(shard.id(), new StreamMessage.AppendAck(
+                    term.number, stream.writerEpoch(), stream.sequence(), term.node.clusterClock().getMillis()));
+        });
+    }
+
+    void onFetch(StreamMessage.Fetch request) {
+        fetchMillis = term.node.getMonotonicMillis();
+        if (fetching) {
+            return;
+        }
+        fetching = true;
+        History history = term.state.getHistory();
+        term.submitRead(
+                () -> history.fetch(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
+                page -> {
+                    fetching = false;
+                    term.node.send(shard.id(), new StreamMessage.Fetched(request.fetchId(), page));
+                },
+                error -> {
+                    fetching = false;
+                    throw error;
+                });
+    }
+
+    void onLookup(StreamMessage.Lookup lookup) {
+        if (lookup.epoch() > term.state.getEpoch()) {
+            return;
+        }
+        List<Closure> closures = term.state.getClosuresBefore(lookup.epoch() + 1);
+        long[] undoneIds = lookup.items().stream()
+                .filter(item -> closures.stream().anyMatch(closure -> closure.epoch() > item.epoch()
+                        && (closure.selector().matches(item.request()) || closure.contains(item.request().id()))))
+                .mapToLong(item -> item.request().id())
+                .toArray();
+        term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds));
+    }
+}

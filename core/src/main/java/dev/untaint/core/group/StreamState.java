@@ -1,0 +1,55 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamSummary;
+import java.util.Objects;
+
+/**
+ * The durable state of one stream.
+ *
+ * @param open whether appends of {@code writerEpoch} are accepted
+ * @param sequence the last append of {@code writerEpoch}
+ * @param crashCount owners that ended without a release, and so may have lost query records
+ */
+public record StreamState(
+        int shardId,
+        long processId,
+        long openSequence,
+        long writerEpoch,
+        boolean open,
+        boolean released,
+        long sequence,
+        long endPosition,
+        long idLimitMillis,
+        long crashCount,
+        StreamSummary summary) {
+
+    static StreamState createEmpty(int shardId) {
+        return new StreamState(shardId, 0, 0, 0, false, true, 0, 0, 0, 0, StreamSummary.EMPTY);
+    }
+
+    StreamState withOwner(StreamMessage.OpenStream owner) {
+        return new StreamState(shardId, owner.processId(), owner.openSequence(), writerEpoch + 1, true, false, 0,
+                endPosition, idLimitMillis, crashCount + (released ? 0 : 1), summary);
+    }
+
+    StreamState withAppend(StreamMessage.Append append) {
+        boolean release = append.release();
+        return new StreamState(shardId, processId, openSequence, writerEpoch, !release, release, append.sequence(),
+                endPosition + append.recordCount(),
+                release ? append.idLimitMillis() : Math.max(idLimitMillis, append.idLimitMillis()),
+                crashCount, Objects.requireNonNullElse(append.summary(), summary));
+    }
+
+    StreamState withClose() {
+        return new StreamState(shardId, processId, openSequence, writerEpoch, false, released, sequence, endPosition,
+                idLimitMillis, crashCount, summary);
+    }
+
+    boolean accepts(StreamMessage.Append append) {
+        return open
+                && append.writerEpoch() == writerEpoch
+                && append.sequence() == sequence + 1
+                && (append.recordCount() == 0 || append.firstPosition() == endPosition + 1);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.RunDirective;
+import dev.untaint.core.message.ControlMessage.RunPhase;
+import dev.untaint.core.message.ControlMessage.RunSetup;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.TraceJob;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * This group's part of one run, round by round. It lasts until the coordinator drops the run or the term ends.
+ *
+ * <pre>
+ * TRACE -> STAGE -> FENCE -> PREPARE
+ *            ^--------+---------+      (abort)
+ * </pre>
+ */
+final class TraceRun {
+    private static final int MAX_SAVES_IN_FLIGHT = 4;
+
+    /** Before a fence, a shard must have been heard this recently, or the fence would wait for a dead process. */
+    private static final long ALIVE_MILLIS = 2 * Leases.HEARTBEAT_MILLIS;
+
+    private final GroupTerm term;
+    private final RunSetup setup;
+    private final TracerDriver driver;
+    private final MemberExchange exchange;
+    private final List<MemberBatch> members = new ArrayList<>();
+    private RunDirective directive;
+    private long startedRound;
+    private long roundStartMillis;
+    private int savedBatchCount;
+    private int savesInFlight;
+
+    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup, long coveredFromMillis) {
+        this.term = term;
+        this.setup = setup;
+        this.directive = directive;
+        exchange = new MemberExchange(term, directive.id(), setup.leaders());
+        var job = new TraceJob(setup.selector(), setup.epoch(), term.state.getClosures(), coveredFromMillis,
+                term.node.maxClosureSize(), false);
+        driver = new TracerDriver(term, job, output -> {
+            members.addAll(output.added());
+            exchange.addFound(output.found());
+        });
+    }
+
+    RunDirective getDirective() {
+        return directive;
+    }
+
+    void setDirective(RunDirective directive) {
+        this.directive = directive;
+    }
+
+    long getRepairId() {
+        return setup.repairId();
+    }
+
+    TracerDriver getDriver() {
+        return driver;
+    }
+
+    boolean isStaging() {
+        return directive.phase() != RunPhase.TRACE;
+    }
+
+    void onMembers(int group, ControlMessage.Members message) {
+        if (exchange.accept(group, message)) {
+            driver.addMembers(message.batch());
+        }
+    }
+
+    void onAck(int group, ControlMessage.MembersAck ack) {
+        exchange.onAck(group, ack);
+    }
+
+    /** Starts the current round if it can, and sends and saves what the tracer has found. */
+    void reconcile(Collection<ShardSession> sessions) {
+        Stamp attempt = directive.attempt();
+        if (startedRound != directive.round()
+                && (attempt == null || sessions.stream().allMatch(session -> session.isFenced(attempt)))) {
+            startedRound = directive.round();
+            roundStartMillis = term.node.getMonotonicMillis();
+            driver.setEndOffset(term.state.getHistory().getEndOffset());
+        }
+        exchange.sendBatches();
+        while (isStaging() && savedBatchCount < members.size() && savesInFlight < MAX_SAVES_IN_FLIGHT) {
+            saveNextBatch();
+        }
+    }
+
+    private void saveNextBatch() {
+        int first = savedBatchCount;
+        int size = 0;
+        do {
+            size += members.get(savedBatchCount++).size();
+        } while (savedBatchCount < members.size() && size + members.get(savedBatchCount).size() <= MemberBatch.MAX_SIZE);
+        savesInFlight++;
+        term.propose(new GroupCommand.SaveMembers(directive.id(), MemberBatch.merge(members.subList(first, savedBatchCount))), () -> {
+            savesInFlight--;
+            term.loop.requestRun();
+        });
+    }
+
+    Closure createClosure(List<MemberBatch> batches) {
+        return new Closure(setup.repairId(), setup.epoch(), setup.selector(), List.copyOf(batches),
+                Math.min(driver.getOutput().firstOffset(), driver.getEndOffset()), driver.getEndOffset());
+    }
+
+    List<MemberBatch> getMembers() {
+        return members;
+    }
+
+    /** The coordinator asks for this only after the fenced round is complete, so every member is already proposed. */
+    GroupCommand.Prepare createPrepare(Stamp attempt) {
+        if (startedRound != directive.round() || savedBatchCount != members.size()) {
+            throw new IllegalStateException("run " + directive.id() + " has not settled round " + directive.round());
+        }
+        return new GroupCommand.Prepare(
+                new PreparedRepair(directive.id(), attempt, createClosure(List.of()), driver.getOutput().shardsWithWork()));
+    }
+
+    ControlMessage.RunReport createReport(Collection<ShardSession> sessions) {
+        Stamp attempt = directive.attempt();
+        boolean started = startedRound == directive.round();
+        List<String> waitingFor = new ArrayList<>();
+        long progress = driver.getCallCount() + savedBatchCount;
+        if (isStaging()) {
+            long aliveSinceMillis = attempt == null ? roundStartMillis - ALIVE_MILLIS : Long.MIN_VALUE;
+            for (ShardSession session : sessions) {
+                progress += session.getProgress();
+                if (attempt != null && !started ? !session.isFenced(attempt) : !session.isStaged(aliveSinceMillis)) {
+                    waitingFor.add(session.describe());
+                }
+            }
+        }
+        boolean settled = started && driver.isIdle() && waitingFor.isEmpty() && (!isStaging() || savedBatchCount == members.size());
+        return new ControlMessage.RunReport(directive.id(), settled ? startedRound : 0, exchange.getBatchCounts(),
+                driver.getOutput().counts(), driver.getRefusal(), new ControlMessage.Activity(progress, waitingFor));
+    }
+}

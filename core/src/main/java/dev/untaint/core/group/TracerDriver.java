@@ -1,0 +1,142 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.trace.TraceInput;
+import dev.untaint.core.trace.TraceJob;
+import dev.untaint.core.trace.TraceOutput;
+import dev.untaint.core.trace.Tracer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Runs one tracer on background threads, one bounded call at a time, and moves its output into the shards' feeds. All
+ * methods run on the owner thread. Nothing here is durable.
+ */
+final class TracerDriver {
+    private static final TraceOutput NO_OUTPUT =
+            new TraceOutput(List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "");
+
+    private final GroupTerm term;
+    private final Tracer tracer;
+    private final int epoch;
+    private final Consumer<TraceOutput> onOutput;
+    private List<MemberBatch> pendingMembers = new ArrayList<>();
+    private TraceOutput output = NO_OUTPUT;
+    private String failure = "";
+    private long endOffset;
+    private long tracedOffset = -1;
+    private long callCount;
+    private boolean running;
+
+    TracerDriver(GroupTerm term, TraceJob job, Consumer<TraceOutput> onOutput) {
+        this.term = term;
+        this.epoch = job.epoch();
+        this.onOutput = onOutput;
+        tracer = new Tracer(job, term.state.getHistory(), term.node.topology().get(), term.node.environment().background());
+    }
+
+    /** Creates a tracer that computes the compensations of {@code closure} again. */
+    static TracerDriver createFrozen(GroupTerm term, Closure closure) {
+        var job = new TraceJob(
+                closure.selector(), closure.epoch(), term.state.getClosuresBefore(closure.epoch()), 0, Long.MAX_VALUE, true);
+        TracerDriver driver = new TracerDriver(term, job, _ -> {});
+        closure.batches().forEach(driver::addMembers);
+        driver.setEndOffset(closure.endOffset());
+        return driver;
+    }
+
+    int getEpoch() {
+        return epoch;
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    void setEndOffset(long offset) {
+        endOffset = offset;
+    }
+
+    void addMembers(MemberBatch batch) {
+        pendingMembers.add(batch);
+    }
+
+    TraceOutput getOutput() {
+        return output;
+    }
+
+    long getCallCount() {
+        return callCount;
+    }
+
+    /** Returns why the tracer has stopped for good, or an empty string. */
+    String getRefusal() {
+        return failure.isEmpty() ? output.refusal() : failure;
+    }
+
+    boolean isIdle() {
+        return !running && output.idle() && pendingMembers.isEmpty() && tracedOffset == endOffset;
+    }
+
+    /**
+     * Starts the next call if there is work.
+     *
+     * @param sessions the shards whose feeds this tracer fills
+     * @param closureFinal the repair is prepared or committed, so only incomplete feeds need the tracer
+     */
+    void advance(Collection<ShardSession> sessions, boolean closureFinal) {
+        if (running || !getRefusal().isEmpty()) {
+            return;
+        }
+        boolean tracing = !isIdle();
+        Map<Integer, ShardFeed> feeds = new LinkedHashMap<>();
+        List<Integer> restarted = new ArrayList<>();
+        List<Integer> ready = new ArrayList<>();
+        for (ShardSession session : sessions) {
+            ShardFeed feed = session.getFeed();
+            if (feed == null || (feed.isComplete() && (closureFinal || !tracing))) {
+                continue;
+            }
+            feeds.put(session.getId(), feed);
+            if (feed.start()) {
+                restarted.add(session.getId());
+            }
+            if (feed.hasRoom()) {
+                ready.add(session.getId());
+            }
+        }
+        if (ready.isEmpty() && (!tracing || (closureFinal && feeds.isEmpty()))) {
+            return;
+        }
+        long repairEndOffset = term.state.getEpoch() >= epoch ? term.state.getHistory().getEndOffset() : 0;
+        TraceInput input = new TraceInput(endOffset, repairEndOffset, pendingMembers, restarted, ready);
+        pendingMembers = new ArrayList<>();
+        running = true;
+        term.submitRead(() -> tracer.advance(input), result -> onResult(input, result, feeds), error -> {
+            failure = "the tracer of log group " + term.node.getGroup() + " failed: " + error;
+            term.loop.requestRun();
+            throw error;
+        });
+    }
+
+    private void onResult(TraceInput input, TraceOutput result, Map<Integer, ShardFeed> feeds) {
+        running = false;
+        callCount++;
+        tracedOffset = input.endOffset();
+        output = result;
+        result.chunks().forEach(chunk -> Objects.requireNonNull(feeds.get(chunk.shardId())).addChunk(chunk.items()));
+        IntSet unsent = new IntOpenHashSet(result.unsentFeeds());
+        feeds.forEach((shardId, feed) -> feed.setComplete(result.idle() && !unsent.contains(shardId.intValue())));
+        onOutput.accept(result);
+        term.loop.requestRun();
+    }
+}

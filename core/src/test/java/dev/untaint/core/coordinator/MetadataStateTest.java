@@ -1,0 +1,55 @@
+package dev.untaint.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.coordinator.CommandResult.Accepted;
+import dev.untaint.core.coordinator.CommandResult.Conflict;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
+import org.junit.jupiter.api.Test;
+
+class MetadataStateTest {
+    private static final Selector SELECTOR = new Selector("attacker", 0, 1, null, null);
+
+    private final MetadataState state = new MetadataState(MetadataSnapshot.EMPTY);
+
+    @Test
+    void returnsTheSameRepairForAnIdempotencyKey() {
+        assertThat(createRepair(true, "key", 7)).isEqualTo(new Accepted(1));
+        assertThat(createRepair(true, "key", 7)).isEqualTo(new Accepted(1));
+        assertThat(createRepair(true, "key", 8)).isInstanceOf(Conflict.class);
+        assertThat(createRepair(true, "", 7)).isEqualTo(new Accepted(2));
+    }
+
+    @Test
+    void letsTheLogOrderDecideBetweenCancelAndCommit() {
+        createRepair(true, "", 0);
+        createRepair(true, "", 0);
+        assertThat(state.apply(new MetadataCommand.Cancel(1, "mistake"))).isEqualTo(new Accepted(1));
+        assertThat(commitRepair(1)).isEqualTo(new Conflict("repair 1 is cancelled"));
+        assertThat(commitRepair(2)).isEqualTo(new Accepted(2));
+        assertThat(state.apply(new MetadataCommand.Cancel(2, "late"))).isEqualTo(new Conflict("repair 2 has committed"));
+        assertThat(state.getEpoch()).isEqualTo(1);
+    }
+
+    @Test
+    void queuesRepairsInTheOrderOfTheirApply() {
+        createRepair(false, "", 0);
+        createRepair(true, "", 0);
+        state.apply(new MetadataCommand.Apply(1, Long.MAX_VALUE));
+        Codec<MetadataSnapshot> codec = Codecs.get(MetadataSnapshot.class);
+        MetadataState restored = new MetadataState(codec.decode(codec.encode(state.createSnapshot())));
+        assertThat(restored.findCurrent()).extracting(Repair::id).isEqualTo(2L);
+    }
+
+    private CommandResult createRepair(boolean apply, String key, long digest) {
+        return state.apply(new MetadataCommand.Create(SELECTOR, apply, key, digest, 1));
+    }
+
+    private CommandResult commitRepair(long id) {
+        return state.apply(new MetadataCommand.Commit(id, new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO)));
+    }
+}
