@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls handlers over HTTP, on the shard that owns the key. Thread-safe. It never retries: a call is not idempotent. */
@@ -31,7 +32,7 @@ public final class ServiceClient implements AutoCloseable {
     }
 
     /** Calls a handler with {@code input} serialized as JSON. */
-    public CallResponse call(String principal, String service, String key, String handler, Object input)
+    public CallResponse call(String principal, String service, String key, String handler, @Nullable Object input)
             throws InterruptedException {
         return callWithJson(
                 principal, service, key, handler, JsonMapper.shared().writeValueAsString(input));

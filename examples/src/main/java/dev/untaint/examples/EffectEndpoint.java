@@ -26,7 +26,7 @@ public final class EffectEndpoint {
     public EffectEndpoint(Map<String, String> settings) {
         String setting = settings.get("effect_url");
         url = setting == null ? null : URI.create(setting);
-        if (url != null && (url.getHost() == null || !setting.matches("https?://.*"))) {
+        if (url != null && (url.getHost() == null || !url.toString().matches("https?://.*"))) {
             throw new IllegalArgumentException("effect_url must be an http or https URL, but is " + setting);
         }
     }

@@ -42,7 +42,7 @@ public final class NodeMain {
     }
 
     /** Starts a node in this JVM. {@code application} is called only for a service node. */
-    public static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
+    static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
         try {
             return switch (node) {
                 case LogNodeConfig _ ->
@@ -59,7 +59,7 @@ public final class NodeMain {
         }
     }
 
-    private static void closeNode(AutoCloseable node) {
+    static void closeNode(AutoCloseable node) {
         try {
             node.close();
         } catch (Exception e) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -26,6 +27,13 @@ public final class Ports {
                 .filter(first -> IntStream.range(first, first + count).allMatch(port -> isFree(host, port)))
                 .findFirst()
                 .orElseThrow(() -> new LaunchException("found no range of " + count + " free ports"));
+    }
+
+    /** Returns a base port from which all ports of {@code spec} are free now. */
+    public static int findFreeRange(ClusterSpec spec) {
+        return findFreeRange(ClusterLayout.createClusterFile(spec, Path.of("/")).nodes().stream()
+                .mapToInt(node -> node.getPorts().size())
+                .sum());
     }
 
     static void requireFree(NodeConfig node) {

@@ -6,12 +6,12 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 
 /** Probes a node's {@code /health/ready} endpoint. */
-public final class Readiness {
+final class Readiness {
     private static final int TIMEOUT_MILLIS = 1_000;
 
     private Readiness() {}
 
-    public static boolean isReady(NodeConfig node) {
+    static boolean isReady(NodeConfig node) {
         try {
             HttpURLConnection connection = (HttpURLConnection)
                     node.getBaseUrl().resolve("/health/ready").toURL().openConnection(Proxy.NO_PROXY);

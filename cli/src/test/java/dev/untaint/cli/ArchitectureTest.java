@@ -1,0 +1,74 @@
+package dev.untaint.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The import direction and the purity of {@code core}. It is in this module, whose class path has all the others. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.untaint");
+
+    private static final Pattern IMPURE_MEMBER = Pattern.compile(String.join(
+            "|",
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getenv|getProperty|identityHashCode|in|out|err)\\b.*",
+            "java\\.time\\.\\w+\\.(now\\(\\)|system).*",
+            "java\\.lang\\.(Math\\.random|Thread\\.|Runtime\\.|ProcessBuilder\\.).*",
+            "java\\.util\\.(UUID\\.randomUUID|\\w*Random\\.<init>\\(\\)|Timer\\.).*",
+            "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|ThreadLocalRandom|\\w*ThreadPoolExecutor)\\..*",
+            "java\\.(security\\.SecureRandom|io\\.File|io\\.RandomAccessFile).*",
+            "java\\.(net|nio\\.file|nio\\.channels)\\..*"));
+
+    @ParameterizedTest
+    @CsvSource({
+        "api, ''",
+        "core, ''",
+        "oracle, ''",
+        "examples, api",
+        "config, core",
+        "client, core config",
+        "transport, core config",
+        "history, core",
+        "replication, core",
+        "runtime, api core config transport",
+        "server, core config transport history replication",
+        "launcher, api core config client runtime server"
+    })
+    void importsOnlyLowerModules(String module, String lowerModules) {
+        String[] allowedPackages = Stream.of((module + " " + lowerModules).split(" "))
+                .map(name -> "dev.untaint." + name + "..")
+                .toArray(String[]::new);
+
+        classes()
+                .that()
+                .resideInAPackage("dev.untaint." + module + "..")
+                .should()
+                .onlyDependOnClassesThat(
+                        resideInAnyPackage(allowedPackages).or(DescribedPredicate.not(resideInAnyPackage("dev.untaint.."))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void coreHasNoIoThreadsClockOrRandomness() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.untaint.core..")
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        "the target does I/O, or uses threads, the clock or unseeded randomness",
+                        access -> IMPURE_MEMBER.matcher(access.getTarget().getFullName()).matches()))
+                .check(CLASSES);
+    }
+}

@@ -1,0 +1,143 @@
+package dev.untaint.cli;
+
+import static dev.untaint.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.client.ServiceClient;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.LocalCluster;
+import dev.untaint.launcher.Ports;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs every node as a process of its own. */
+class ClusterCommandTest {
+    private final int basePort = Ports.findFreeRange(30);
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopCluster() throws InterruptedException {
+        if (ClusterDirectory.exists(directory)) {
+            LocalCluster.open(directory).down();
+        }
+    }
+
+    @Test
+    void losesNothingOverDownAndUpOrACrash() throws Exception {
+        startCluster().requireSuccess();
+        LocalCluster cluster = LocalCluster.open(directory);
+        for (int index = 0; index < 20; index++) {
+            assertThat(incrementCounter(cluster, "user")).isEqualTo(index + 1);
+        }
+        incrementCounter(cluster, "attacker");
+
+        cluster.pause("s0-0");
+        runCommand("cluster", "down", "--dir", directory).requireSuccess();
+        assertThat(cluster.findProcesses()).isEmpty();
+        runCommand("cluster", "up", "--dir", directory).requireSuccess();
+        assertThat(incrementCounter(cluster, "user")).isEqualTo(22);
+
+        assertThat(runCommand("cluster", "start-node", "--dir", directory, "s0-0").requireFailure())
+                .contains("already running");
+        cluster.kill("s0-0");
+        assertThat(runCommand("cluster", "status", "--dir", directory).requireSuccess())
+                .containsPattern("s0-0 +stopped");
+        runCommand("cluster", "start-node", "--dir", directory, "s0-0").requireSuccess();
+        cluster.up();
+        assertThat(incrementCounter(cluster, "user")).isEqualTo(23);
+        assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "attacker").requireSuccess())
+                .containsPattern("Marked requests +1\n");
+    }
+
+    @Test
+    void refusesAPortInUseAndWritesNothing() throws Exception {
+        try (ServerSocket occupant = new ServerSocket(basePort + 5, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(startCluster().requireFailure()).contains("port " + occupant.getLocalPort());
+        }
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void reportsANodeThatExitsAndLeavesNoProcess() {
+        assertThat(startCluster("--service-jvm-option=-XX:+NoSuchOption").requireFailure())
+                .contains("s0-0 exited at start-up", "NoSuchOption");
+        assertThat(LocalCluster.open(directory).findProcesses()).isEmpty();
+    }
+
+    @Test
+    void refusesOtherOptionsForAnExistingDirectory() throws Exception {
+        createStoppedCluster();
+        String clusterFile = Files.readString(directory.resolve("cluster.json"));
+
+        assertThat(runCommand("cluster", "up", "--dir", directory, "--shards", 3).requireFailure())
+                .contains("shard_counts");
+        assertThat(directory.resolve("cluster.json")).hasContent(clusterFile);
+    }
+
+    @Test
+    void neverSignalsTheUnrelatedProcessOfAStalePidFile() throws Exception {
+        Path pidFile = createStoppedCluster().getClusterFile().getNode("s0-0").pidFile();
+        Process unrelated = new ProcessBuilder("sleep", "600").start();
+        try {
+            Files.createDirectories(pidFile.getParent());
+            Files.writeString(pidFile, unrelated.pid() + "\n");
+
+            runCommand("cluster", "down", "--dir", directory).requireSuccess();
+
+            assertThat(unrelated.isAlive()).isTrue();
+        } finally {
+            unrelated.destroyForcibly();
+        }
+    }
+
+    @Test
+    void explainsInvalidOptions() {
+        assertThat(runCommand("cluster", "up", "--dir", directory).requireFailure()).contains("--app");
+        assertThat(runCommand("cluster", "up", "--dir", directory, "--app", "typo").requireFailure())
+                .contains("typo", "script");
+        assertThat(startCluster("--shards=0").requireFailure()).contains("at least one shard");
+        assertThat(startCluster("--setting=retention=5").requireFailure()).contains("retention");
+        assertThat(startCluster("--effect-url=nowhere").requireFailure()).contains("effect_url");
+        assertThat(runCommand("cluster", "down", "--dir", directory).requireFailure()).contains("holds no cluster");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private CommandResult startCluster() {
+        return startCluster("--shards=1");
+    }
+
+    private CommandResult startCluster(String option) {
+        return runCommand(
+                "cluster", "up", "--dir", directory, "--app=script", "--services=1", "--base-port", basePort, option);
+    }
+
+    private LocalCluster createStoppedCluster() {
+        ClusterSpec spec = ClusterSpec.builder("script")
+                .service("s0", 1)
+                .service("s1", 1)
+                .basePort(basePort)
+                .build();
+        return LocalCluster.create(directory, spec);
+    }
+
+    private static long incrementCounter(LocalCluster cluster, String principal) throws InterruptedException {
+        List<?> ops = List.of(Map.of("op", "add", "field", "n", "delta", 1), Map.of("op", "get", "field", "n"));
+        try (ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
+            return client.call(principal, "s0", "counter", "command", Map.of("ops", ops))
+                    .requireSuccess()
+                    .body()
+                    .at("/results/1")
+                    .asLong();
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.untaint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine.TypeConversionException;
+
+class TimeConverterTest {
+    private final TimeConverter converter =
+            new TimeConverter(Clock.fixed(Instant.parse("2027-01-07T12:00:00Z"), ZoneOffset.UTC));
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-07T10:00:00.123Z, 2027-01-07T10:00:00.123Z",
+        "2027-01-07T11:00:00+01:00, 2027-01-07T10:00:00Z",
+        "2027-01-07 11:00 Europe/Paris, 2027-01-07T10:00:00Z",
+        "2027-01-07 utc, 2027-01-07T00:00:00Z",
+        "5h ago, 2027-01-07T07:00:00Z",
+        "2 days ago, 2027-01-05T12:00:00Z"
+    })
+    void parsesAnUnambiguousTime(String text, Instant expected) {
+        assertThat(converter.convert(text)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "01/07/2027",
+                "2027-01-07 10:00",
+                "2027-01-07 10:00 CST",
+                "2027-02-30 UTC",
+                "2026-10-25 02:30 Europe/Paris",
+                "2027-01-07 10:00 Mars/Olympus"
+            })
+    void refusesAnAmbiguousOrInvalidTime(String text) {
+        assertThatExceptionOfType(TypeConversionException.class)
+                .isThrownBy(() -> converter.convert(text))
+                .withMessageContaining(text);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.untaint.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterLayoutTest {
+    private static final Path DIRECTORY = Path.of("/cluster");
+
+    @Test
+    void fitsTwoHundredNodesIntoAThousandPorts() {
+        ClusterSpec spec = ClusterSpec.builder("shop").service("ledger", 2).logGroupCount(66).basePort(9000).build();
+
+        ClusterFile cluster = ClusterLayout.createClusterFile(spec, DIRECTORY);
+
+        assertThat(cluster.nodes()).hasSize(200).flatMap(NodeConfig::getPorts).allMatch(port -> port >= 9000 && port < 10_000);
+    }
+
+    @Test
+    void putsTheReplicasOfAGroupOnDifferentHosts() {
+        ClusterSpec spec = ClusterSpec.builder("shop")
+                .service("ledger", 3)
+                .service("sellers", 1)
+                .logGroupCount(4)
+                .hosts(List.of("a", "b"), List.of("c", "d", "e", "f"))
+                .settings(Map.of("allow_insecure_network", true))
+                .build();
+
+        ClusterFile cluster = ClusterLayout.createClusterFile(spec, DIRECTORY);
+
+        for (int group = 0; group < 4; group++) {
+            assertThat(cluster.getLogNodes(group)).map(NodeConfig::host).doesNotHaveDuplicates();
+        }
+        assertThat(cluster.getServiceNodes())
+                .map(node -> node.name() + " " + node.host() + " " + node.logGroup())
+                .containsExactly("ledger-0 a 0", "ledger-1 b 1", "ledger-2 a 2", "sellers-0 b 3");
+    }
+}
