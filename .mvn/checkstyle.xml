@@ -20,6 +20,11 @@
     <module name="UnusedImports"/>
     <module name="OneTopLevelClass"/>
     <module name="MissingJavadocType"/>
+    <module name="SuppressionXpathSingleFilter">
+      <!-- The comment of the enclosing type may cover its nested types. -->
+      <property name="checks" value="MissingJavadocType"/>
+      <property name="query" value="//OBJBLOCK/*"/>
+    </module>
     <module name="TodoComment">
       <property name="format" value="TODO|FIXME"/>
     </module>

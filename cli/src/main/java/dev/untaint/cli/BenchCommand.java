@@ -37,8 +37,7 @@ final class BenchCommand implements Callable<Integer> {
     Path profileFile;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Where to write the JSON result.")
-    @Nullable
-    Path outputFile;
+    @Nullable Path outputFile;
 
     @Option(
             names = "--no-tracking",
@@ -49,14 +48,12 @@ final class BenchCommand implements Callable<Integer> {
             names = "--cluster",
             paramLabel = "FILE",
             description = "Uses the new, running cluster of this cluster.json.")
-    @Nullable
-    Path clusterFile;
+    @Nullable Path clusterFile;
 
     @ArgGroup(
             exclusive = false,
             heading = "To write the profile's cluster files for other hosts into --dir, and exit:%n")
-    @Nullable
-    Hosts hosts;
+    @Nullable Hosts hosts;
 
     static final class Hosts {
         @Option(

@@ -23,12 +23,10 @@ final class BenchmarkOptions {
             names = "--dir",
             paramLabel = "DIR",
             description = "A new directory for the cluster. Default: a temporary one, deleted after a verified run.")
-    @Nullable
-    Path directory;
+    @Nullable Path directory;
 
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. Default: a range that is free.")
-    @Nullable
-    Integer basePort;
+    @Nullable Integer basePort;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a profile parameter, such as seed=2.")
     Map<String, String> overrides = new LinkedHashMap<>();

@@ -18,39 +18,31 @@ import picocli.CommandLine.Option;
 /** The options that shape a cluster. For an existing cluster, an omitted option keeps its stored value. */
 final class ClusterOptions {
     @Option(names = "--app", paramLabel = "NAME", description = "script, tamberlo, or your own application.")
-    @Nullable
-    String application;
+    @Nullable String application;
 
     @Option(names = "--services", paramLabel = "N", description = "Default: 2 for script, 12 for tamberlo.")
-    @Nullable
-    Integer serviceCount;
+    @Nullable Integer serviceCount;
 
     @Option(names = "--shards", paramLabel = "N", description = "Shards per service. Default: 1.")
-    @Nullable
-    Integer shardCount;
+    @Nullable Integer shardCount;
 
     @Option(names = "--log-groups", paramLabel = "N", description = "Each has 3 replicas. Default: 1.")
-    @Nullable
-    Integer logGroupCount;
+    @Nullable Integer logGroupCount;
 
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. Default: 7000.")
-    @Nullable
-    Integer basePort;
+    @Nullable Integer basePort;
 
     @Option(names = "--effect-url", paramLabel = "URL", description = "Where the example applications post effects.")
-    @Nullable
-    URI effectUrl;
+    @Nullable URI effectUrl;
 
     @Option(names = "--setting", paramLabel = "NAME=VALUE", description = "A setting, such as retention_seconds=3600.")
     Map<String, String> settings = new LinkedHashMap<>();
 
     @Option(names = "--service-jvm-option", paramLabel = "OPTION", description = "For each shard, such as -Xmx1g.")
-    @Nullable
-    List<String> serviceJvmOptions;
+    @Nullable List<String> serviceJvmOptions;
 
     @Option(names = "--log-jvm-option", paramLabel = "OPTION", description = "For each log node.")
-    @Nullable
-    List<String> logJvmOptions;
+    @Nullable List<String> logJvmOptions;
 
     ClusterSpec toSpec(@Nullable ClusterSpec existing) {
         ClusterSpec base = existing == null ? createDefaultSpec() : existing;

@@ -55,8 +55,8 @@ class ArchitectureTest {
                 .that()
                 .resideInAPackage("dev.untaint." + module + "..")
                 .should()
-                .onlyDependOnClassesThat(
-                        resideInAnyPackage(allowedPackages).or(DescribedPredicate.not(resideInAnyPackage("dev.untaint.."))))
+                .onlyDependOnClassesThat(resideInAnyPackage(allowedPackages)
+                        .or(DescribedPredicate.not(resideInAnyPackage("dev.untaint.."))))
                 .check(CLASSES);
     }
 
@@ -68,7 +68,9 @@ class ArchitectureTest {
                 .should()
                 .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "the target does I/O, or uses threads, the clock or unseeded randomness",
-                        access -> IMPURE_MEMBER.matcher(access.getTarget().getFullName()).matches()))
+                        access -> IMPURE_MEMBER
+                                .matcher(access.getTarget().getFullName())
+                                .matches()))
                 .check(CLASSES);
     }
 }

@@ -47,7 +47,8 @@ class ClusterCommandTest {
         runCommand("cluster", "up", "--dir", directory).requireSuccess();
         assertThat(incrementCounter(cluster, "user")).isEqualTo(22);
 
-        assertThat(runCommand("cluster", "start-node", "--dir", directory, "s0-0").requireFailure())
+        assertThat(runCommand("cluster", "start-node", "--dir", directory, "s0-0")
+                        .requireFailure())
                 .contains("already running");
         cluster.kill("s0-0");
         assertThat(runCommand("cluster", "status", "--dir", directory).requireSuccess())
@@ -55,7 +56,8 @@ class ClusterCommandTest {
         runCommand("cluster", "start-node", "--dir", directory, "s0-0").requireSuccess();
         cluster.up();
         assertThat(incrementCounter(cluster, "user")).isEqualTo(23);
-        assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "attacker").requireSuccess())
+        assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "attacker")
+                        .requireSuccess())
                 .containsPattern("Marked requests +1\n");
     }
 
@@ -79,7 +81,8 @@ class ClusterCommandTest {
         createStoppedCluster();
         String clusterFile = Files.readString(directory.resolve("cluster.json"));
 
-        assertThat(runCommand("cluster", "up", "--dir", directory, "--shards", 3).requireFailure())
+        assertThat(runCommand("cluster", "up", "--dir", directory, "--shards", 3)
+                        .requireFailure())
                 .contains("shard_counts");
         assertThat(directory.resolve("cluster.json")).hasContent(clusterFile);
     }
@@ -102,13 +105,16 @@ class ClusterCommandTest {
 
     @Test
     void explainsInvalidOptions() {
-        assertThat(runCommand("cluster", "up", "--dir", directory).requireFailure()).contains("--app");
-        assertThat(runCommand("cluster", "up", "--dir", directory, "--app", "typo").requireFailure())
+        assertThat(runCommand("cluster", "up", "--dir", directory).requireFailure())
+                .contains("--app");
+        assertThat(runCommand("cluster", "up", "--dir", directory, "--app", "typo")
+                        .requireFailure())
                 .contains("typo", "script");
         assertThat(startCluster("--shards=0").requireFailure()).contains("at least one shard");
         assertThat(startCluster("--setting=retention=5").requireFailure()).contains("retention");
         assertThat(startCluster("--effect-url=nowhere").requireFailure()).contains("effect_url");
-        assertThat(runCommand("cluster", "down", "--dir", directory).requireFailure()).contains("holds no cluster");
+        assertThat(runCommand("cluster", "down", "--dir", directory).requireFailure())
+                .contains("holds no cluster");
         assertThat(directory).isEmptyDirectory();
     }
 

@@ -44,6 +44,8 @@ class IdsFileTest {
     void refusesAFileWithoutUsableIds(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("ids"), text);
 
-        assertThatIllegalArgumentException().isThrownBy(() -> IdsFile.read(file)).withMessageContaining(file.toString());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> IdsFile.read(file))
+                .withMessageContaining(file.toString());
     }
 }

@@ -27,7 +27,9 @@ class RepairCommandTest {
     @BeforeAll
     static void startCluster() throws InterruptedException {
         cluster = TestCluster.start(
-                directory, new ScriptApplication(), ClusterSpec.builder("script").service("s0", 1));
+                directory,
+                new ScriptApplication(),
+                ClusterSpec.builder("script").service("s0", 1));
     }
 
     @AfterAll
@@ -39,7 +41,9 @@ class RepairCommandTest {
     void plansAppliesAndReportsWithoutPassingOnEscapeSequences() throws Exception {
         setField("@attacker", "key\u001b[2J", "value\u202e\u009b");
 
-        String id = planRepair("--principal", "@attacker", "--from", "1h ago").path("id").asString();
+        String id = planRepair("--principal", "@attacker", "--from", "1h ago")
+                .path("id")
+                .asString();
         assertThat(runRepair("status", id).requireSuccess()).containsPattern("State +planned");
         assertThat(runRepair("apply", id).requireSuccess()).containsPattern("State +done");
 
@@ -74,7 +78,8 @@ class RepairCommandTest {
     }
 
     private static JsonNode planRepair(Object... options) {
-        Object[] arguments = Stream.concat(Stream.of("--json"), Stream.of(options)).toArray();
+        Object[] arguments =
+                Stream.concat(Stream.of("--json"), Stream.of(options)).toArray();
         return JsonMapper.shared().readTree(runRepair("plan", arguments).requireSuccess());
     }
 

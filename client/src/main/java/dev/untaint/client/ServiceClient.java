@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Calls handlers over HTTP, on the shard that owns the key. Thread-safe. It never retries: a call is not idempotent. */
+/** Calls handlers over HTTP, on the shard that owns the key. Thread-safe. Never retries: calls are not idempotent. */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 

@@ -110,13 +110,30 @@ class ClusterFileTest {
             String name = "log-0-" + replica;
             int port = 7000 + 10 * replica;
             nodes.add(new LogNodeConfig(
-                    name, 0, replica, "127.0.0.1", port, createUrl(port + 1), port + 2, port + 4,
-                    root.resolve(name), root.resolve(name + ".pid")));
+                    name,
+                    0,
+                    replica,
+                    "127.0.0.1",
+                    port,
+                    createUrl(port + 1),
+                    port + 2,
+                    port + 4,
+                    root.resolve(name),
+                    root.resolve(name + ".pid")));
         }
         nodes.add(new ServiceNodeConfig(
-                "ledger-0", "ledger", 0, 17, 0, "127.0.0.1", shardPort, createUrl(shardPort + 1),
-                root.resolve("ledger"), root.resolve("ledger.pid")));
-        return new ClusterFile(clusterId, "shop", Map.of("a", "b"), Settings.DEFAULTS, root.resolve("admin.token"), nodes);
+                "ledger-0",
+                "ledger",
+                0,
+                17,
+                0,
+                "127.0.0.1",
+                shardPort,
+                createUrl(shardPort + 1),
+                root.resolve("ledger"),
+                root.resolve("ledger.pid")));
+        return new ClusterFile(
+                clusterId, "shop", Map.of("a", "b"), Settings.DEFAULTS, root.resolve("admin.token"), nodes);
     }
 
     private static URI createUrl(int port) {

@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Stands in for the outside world: posts {@code {"effect_id", "type", "payload", "action"}} to the URL in the setting
- * {@code effect_url}. Any status but 200 throws, so the runtime tries again. Without that setting, effects are logged at
+ * {@code effect_url}. Any status but 200 throws, so the runtime tries again. Without the setting, effects are logged at
  * debug level and never leave the process.
  */
 public final class EffectEndpoint {

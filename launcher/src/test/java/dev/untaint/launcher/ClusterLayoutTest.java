@@ -14,11 +14,18 @@ class ClusterLayoutTest {
 
     @Test
     void fitsTwoHundredNodesIntoAThousandPorts() {
-        ClusterSpec spec = ClusterSpec.builder("shop").service("ledger", 2).logGroupCount(66).basePort(9000).build();
+        ClusterSpec spec = ClusterSpec.builder("shop")
+                .service("ledger", 2)
+                .logGroupCount(66)
+                .basePort(9000)
+                .build();
 
         ClusterFile cluster = ClusterLayout.createClusterFile(spec, DIRECTORY);
 
-        assertThat(cluster.nodes()).hasSize(200).flatMap(NodeConfig::getPorts).allMatch(port -> port >= 9000 && port < 10_000);
+        assertThat(cluster.nodes())
+                .hasSize(200)
+                .flatMap(NodeConfig::getPorts)
+                .allMatch(port -> port >= 9000 && port < 10_000);
     }
 
     @Test

@@ -72,7 +72,9 @@ public final class TestCluster implements AutoCloseable {
         JsonNode output = services.call(principal, handler.service(), key, handler.name(), input)
                 .requireSuccess()
                 .body();
-        return handler.outputType() == Void.class ? null : JsonMapper.shared().treeToValue(output, handler.outputType());
+        return handler.outputType() == Void.class
+                ? null
+                : JsonMapper.shared().treeToValue(output, handler.outputType());
     }
 
     /** Traces the selected commands, and returns the status once it is planned or cancelled. */
@@ -96,7 +98,9 @@ public final class TestCluster implements AutoCloseable {
         Instant deadline = Instant.now().plus(TIMEOUT);
         while (true) {
             JsonNode status = admin.getClusterStatus();
-            if (status.path("pending_sends").asLong() + status.path("pending_effects").asLong() == 0) {
+            if (status.path("pending_sends").asLong()
+                            + status.path("pending_effects").asLong()
+                    == 0) {
                 return;
             }
             requireBefore(deadline, status);

@@ -155,8 +155,10 @@ class RepairCasesTest {
         Op[] batch = IntStream.range(0, 100)
                 .mapToObj(index -> send("inbox", add("count", 1), send("outbox", set("message" + index, 1))))
                 .toArray(Op[]::new);
-        String forgedId =
-                script.runCommand("producer", "batch", batch).body().at("/results/42").asString();
+        String forgedId = script.runCommand("producer", "batch", batch)
+                .body()
+                .at("/results/42")
+                .asString();
         await().atMost(TIMEOUT).until(() -> script.getFields("s1", "outbox").size() == 100);
 
         RepairStatus repair = script.cluster().repair(Selector.ofRequestIds(List.of(forgedId)));
@@ -175,7 +177,8 @@ class RepairCasesTest {
         RepairStatus repair = undo("effect-attacker");
 
         assertThat(script.getList(repair, "effects"))
-                .map(line -> line.path("type").asString() + " " + line.path("status").asString())
+                .map(line ->
+                        line.path("type").asString() + " " + line.path("status").asString())
                 .containsExactlyInAnyOrder("email irreversible", "reservation compensated", "email cancelled");
     }
 

@@ -15,7 +15,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * Validates a script with all the scripts nested in it, so that an invalid one is refused before its first step commits.
+ * Validates a script with all the scripts nested in it, so that an invalid one is refused before any step commits.
  * Every error is an {@link InvalidRequestException}.
  */
 final class ScriptParser {
