@@ -5,6 +5,9 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.StoreLayout;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A history on the heap, for tests and the simulator. Thread-safe; visitors run without the lock. A record's offset is
- * its index. Expired records become invisible, but their memory is not freed.
+ * its index. Expired records stay in memory, and each fetch folds them into a base state anew.
  */
 public final class MemoryHistory implements HistoryWriter {
     private record Entry(int shardId, long position, byte[] bytes, boolean write, long maxTimeMillis) {}
@@ -104,14 +107,33 @@ public final class MemoryHistory implements HistoryWriter {
 
     @Override
     public synchronized StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
+        InMemoryStore base = foldExpiredRecords(shardId);
+        if (baseCursor != null || afterPosition < base.getAppliedPosition()) {
+            BasePageBuilder basePage = new BasePageBuilder(maxBytes);
+            byte[] firstKey = baseCursor == null ? new byte[0] : baseCursor;
+            base.scan(new byte[0], (key, value) -> Arrays.compareUnsigned(key, firstKey) < 0 || basePage.add(key, value));
+            return basePage.build(base.getAppliedPosition());
+        }
         RecordPageBuilder page = new RecordPageBuilder(maxBytes);
-        for (int offset = 0; offset < entries.size() && !page.isFull(); offset++) {
+        for (int offset = startOffset; offset < entries.size() && !page.isFull(); offset++) {
             Entry entry = entries.get(offset);
             if (entry.shardId == shardId && entry.position > afterPosition && entry.write) {
                 page.add(entry.position, entry.bytes);
             }
         }
         return page.build(Math.max(afterPosition, endPositions.get(shardId)));
+    }
+
+    private InMemoryStore foldExpiredRecords(int shardId) {
+        InMemoryStore base = new InMemoryStore();
+        for (Entry entry : entries.subList(0, startOffset)) {
+            if (entry.shardId == shardId && entry.write) {
+                List<Mutation> mutations = new ArrayList<>();
+                StoreLayout.forEachMutation(entry.position, StreamRecord.CODEC.decode(entry.bytes), mutations::add);
+                base.write(mutations, entry.position);
+            }
+        }
+        return base;
     }
 
     private static boolean isQueryBatch(StoredRecord stored) {

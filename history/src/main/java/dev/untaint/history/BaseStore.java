@@ -1,0 +1,227 @@
+package dev.untaint.history;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.history.BasePageBuilder;
+import dev.untaint.core.history.CorruptHistoryException;
+import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.StoreLayout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The base states of all streams, in a RocksDB that is created at the first fold. It has no write-ahead log, because
+ * only checkpoints outlive the process. Thread-safe; the owner thread calls only methods that take no lock.
+ *
+ * <pre>
+ * | shard id (2) | key of {@link StoreLayout} |   the shard's entry
+ * | shard id (2) | 0 |                      the position of the stream's last folded write
+ * | 255 |                                   the layout's version, and the offset up to which records are folded
+ * </pre>
+ */
+final class BaseStore implements AutoCloseable {
+    private record Progress(int layoutVersion, long foldedOffset) {}
+
+    private interface Operation<T> {
+        T run(RocksDB database) throws RocksDBException, IOException;
+    }
+
+    private static final byte[] PROGRESS_KEY = {(byte) 255};
+    private static final byte[] POSITION_KEY = {0};
+    private static final byte[] FIRST_ENTRY_KEY = {1};
+    private static final Codec<Progress> PROGRESS_CODEC = Codecs.get(Progress.class);
+    private static final int MAX_OPEN_FILES = 256;
+    private static final long WRITE_BUFFER_BYTES = 16 << 20;
+
+    private final Path directory;
+    private final Consumer<CorruptHistoryException> corruptionListener;
+    private @Nullable Options options;
+    private @Nullable RocksDB openDatabase;
+    private boolean closed;
+    private volatile long foldedOffset;
+    private volatile long diskBytes;
+
+    BaseStore(Path directory, Consumer<CorruptHistoryException> corruptionListener) {
+        this.directory = directory;
+        this.corruptionListener = corruptionListener;
+    }
+
+    private static byte[] createKey(int shardId, byte[] storeKey) {
+        return ByteBuffer.allocate(Short.BYTES + storeKey.length).putShort((short) shardId).put(storeKey).array();
+    }
+
+    synchronized void restore(Path checkpointDirectory, List<Manifest.BaseFile> files) throws IOException {
+        if (files.isEmpty()) {
+            return;
+        }
+        BaseFiles.restore(checkpointDirectory, files, directory);
+        Progress progress = PROGRESS_CODEC.decode(run(database -> database.get(PROGRESS_KEY)));
+        if (progress.layoutVersion != StoreLayout.FORMAT_VERSION) {
+            throw new IOException("the base states have the unsupported layout version " + progress.layoutVersion);
+        }
+        foldedOffset = progress.foldedOffset;
+        updateDiskBytes();
+    }
+
+    long getFoldedOffset() {
+        return foldedOffset;
+    }
+
+    long getDiskBytes() {
+        return diskBytes;
+    }
+
+    synchronized long getBasePosition(int shardId) throws IOException {
+        byte[] value = foldedOffset == 0 ? null : run(database -> database.get(createKey(shardId, POSITION_KEY)));
+        return value == null ? 0 : StoreLayout.NUMBER_CODEC.decode(value);
+    }
+
+    /** Atomically applies the mutations of the records up to {@code newFoldedOffset}. Both maps are by shard id. */
+    synchronized void write(Map<Integer, List<Mutation>> mutations, Map<Integer, Long> positions, long newFoldedOffset)
+            throws IOException {
+        run(database -> {
+            try (WriteBatch batch = new WriteBatch();
+                    WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+                for (Map.Entry<Integer, List<Mutation>> stream : mutations.entrySet()) {
+                    addMutations(batch, stream.getKey(), stream.getValue());
+                }
+                for (Map.Entry<Integer, Long> stream : positions.entrySet()) {
+                    batch.put(
+                            createKey(stream.getKey(), POSITION_KEY),
+                            StoreLayout.NUMBER_CODEC.encode(stream.getValue()));
+                }
+                batch.put(
+                        PROGRESS_KEY, PROGRESS_CODEC.encode(new Progress(StoreLayout.FORMAT_VERSION, newFoldedOffset)));
+                database.write(writeOptions, batch);
+                return true;
+            }
+        });
+        foldedOffset = newFoldedOffset;
+        updateDiskBytes();
+    }
+
+    synchronized StreamPage.Base readPage(int shardId, byte @Nullable [] cursor, int maxBytes) throws IOException {
+        BasePageBuilder page = new BasePageBuilder(maxBytes);
+        byte[] prefix = createKey(shardId, new byte[0]);
+        visitEntries(
+                createKey(shardId, cursor == null || cursor.length == 0 ? FIRST_ENTRY_KEY : cursor),
+                (key, value) -> StoreLayout.hasPrefix(key, prefix)
+                        && page.add(Arrays.copyOfRange(key, prefix.length, key.length), value));
+        return page.build(getBasePosition(shardId));
+    }
+
+    /** Reads about {@code maxBytes}, which verifies their checksums, and returns the next key, or null at the end. */
+    synchronized byte @Nullable [] scrub(byte[] firstKey, int maxBytes) throws IOException {
+        BasePageBuilder page = new BasePageBuilder(maxBytes);
+        visitEntries(firstKey, page::add);
+        return page.build(0).nextCursor();
+    }
+
+    /** Adds the store's files to {@code checkpointDirectory}. */
+    synchronized List<Manifest.BaseFile> writeCheckpoint(Path checkpointDirectory) throws IOException {
+        if (foldedOffset == 0) {
+            return List.of();
+        }
+        Path staging = directory.resolveSibling(directory.getFileName() + "-checkpoint");
+        BaseFiles.deleteDirectory(staging);
+        run(database -> {
+            try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                checkpoint.createCheckpoint(staging.toString());
+                return true;
+            }
+        });
+        updateDiskBytes();
+        return BaseFiles.moveToCheckpoint(staging, checkpointDirectory);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        if (openDatabase != null) {
+            openDatabase.close();
+        }
+        if (options != null) {
+            options.close();
+        }
+    }
+
+    private static void addMutations(WriteBatch batch, int shardId, List<Mutation> mutations) throws RocksDBException {
+        for (Mutation mutation : mutations) {
+            byte[] value = mutation.value();
+            if (value == null) {
+                batch.delete(createKey(shardId, mutation.key()));
+            } else {
+                batch.put(createKey(shardId, mutation.key()), value);
+            }
+        }
+    }
+
+    private void visitEntries(byte[] firstKey, BiPredicate<byte[], byte[]> visitor) throws IOException {
+        if (foldedOffset == 0) {
+            return;
+        }
+        run(database -> {
+            try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+                    RocksIterator iterator = database.newIterator(readOptions)) {
+                iterator.seek(firstKey);
+                while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+                    iterator.next();
+                }
+                iterator.status();
+                return true;
+            }
+        });
+    }
+
+    private void updateDiskBytes() throws IOException {
+        diskBytes = run(database -> database.getLongProperty("rocksdb.total-sst-files-size"));
+    }
+
+    private <T> T run(Operation<T> operation) throws IOException {
+        try {
+            return operation.run(getDatabase());
+        } catch (RocksDBException error) {
+            if (error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption) {
+                CorruptHistoryException corruption = new CorruptHistoryException(directory + ": " + error.getMessage());
+                corruptionListener.accept(corruption);
+                throw corruption;
+            }
+            throw new IOException("cannot use " + directory, error);
+        }
+    }
+
+    private RocksDB getDatabase() throws RocksDBException {
+        if (closed) {
+            throw new IllegalStateException("the history is closed");
+        }
+        if (options == null) {
+            RocksDB.loadLibrary();
+            options = new Options()
+                    .setCreateIfMissing(true)
+                    .setMaxOpenFiles(MAX_OPEN_FILES)
+                    .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                    .setAvoidFlushDuringShutdown(true);
+        }
+        if (openDatabase == null) {
+            openDatabase = RocksDB.open(options, directory.toString());
+        }
+        return openDatabase;
+    }
+}

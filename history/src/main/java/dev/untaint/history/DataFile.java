@@ -1,0 +1,34 @@
+package dev.untaint.history;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A file whose body is the frames of its range, so a record's offset gives its position in the file. */
+final class DataFile extends HistoryFile implements FrameSource {
+    static final String EXTENSION = "data";
+
+    DataFile(MappedFile file, long startOffset, long endOffset) throws IOException {
+        super(file, startOffset, endOffset);
+        if (file.getBodyBytes() != endOffset - startOffset) {
+            throw new IOException(file.getPath() + " has " + file.getBodyBytes() + " bytes of frames");
+        }
+    }
+
+    /** Concatenates consecutive sources. */
+    static void write(FileOutput output, List<? extends FrameSource> sources) throws IOException {
+        byte[] buffer = new byte[FileOutput.BUFFER_BYTES];
+        long startOffset = sources.getFirst().getStartOffset();
+        for (FrameSource source : sources) {
+            for (long offset = source.getStartOffset(); offset < source.getEndOffset(); offset += buffer.length) {
+                int length = (int) Math.min(buffer.length, source.getEndOffset() - offset);
+                source.copyTo(offset, buffer, 0, length);
+                output.write(offset - startOffset, buffer, length);
+            }
+        }
+    }
+
+    @Override
+    public void copyTo(long offset, byte[] target, int targetOffset, int length) {
+        getFile().copyTo(offset - getStartOffset(), target, targetOffset, length);
+    }
+}

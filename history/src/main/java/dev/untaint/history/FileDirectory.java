@@ -1,0 +1,92 @@
+package dev.untaint.history;
+
+import dev.untaint.core.history.CorruptHistoryException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Creates and opens the files of a history's working directory. Thread-safe. */
+final class FileDirectory {
+    private interface Content {
+        void writeTo(FileOutput output) throws IOException;
+    }
+
+    private interface Constructor<T extends HistoryFile> {
+        T create(MappedFile file, long startOffset, long endOffset) throws IOException;
+    }
+
+    private final Path directory;
+    private final Consumer<CorruptHistoryException> corruptionListener;
+
+    FileDirectory(Path directory, Consumer<CorruptHistoryException> corruptionListener) {
+        this.directory = directory;
+        this.corruptionListener = corruptionListener;
+    }
+
+    static void delete(HistoryFile file) throws IOException {
+        file.getFile().close();
+        Files.delete(file.getFile().getPath());
+    }
+
+    long getUsableBytes() throws IOException {
+        return Files.getFileStore(directory).getUsableSpace();
+    }
+
+    DataFile createDataFile(List<? extends FrameSource> sources) throws IOException {
+        return create(DataFile.EXTENSION, sources, output -> DataFile.write(output, sources), DataFile::new);
+    }
+
+    /** {@code inputs} gives the postings of the consecutive {@code ranges}. */
+    IndexRun createIndexRun(List<? extends OffsetRange> ranges, Function<IndexType, SortedPostings> inputs)
+            throws IOException {
+        long startOffset = ranges.getFirst().getStartOffset();
+        long endOffset = ranges.getLast().getEndOffset();
+        Content content = output -> IndexRun.write(output, startOffset, endOffset, inputs);
+        return create(IndexRun.EXTENSION, ranges, content, IndexRun::new);
+    }
+
+    /** Hard-links the files of a checkpoint into this directory, and adds them to {@code files} as it opens them. */
+    void linkFiles(Path checkpointDirectory, Manifest manifest, List<HistoryFile> files) throws IOException {
+        linkRanges(checkpointDirectory, DataFile.EXTENSION, manifest.dataBoundaries(), DataFile::new, files);
+        linkRanges(checkpointDirectory, IndexRun.EXTENSION, manifest.indexBoundaries(), IndexRun::new, files);
+    }
+
+    private void linkRanges(
+            Path source, String extension, long[] boundaries, Constructor<?> constructor, List<HistoryFile> files)
+            throws IOException {
+        for (int index = 1; index < boundaries.length; index++) {
+            String name = HistoryFile.createName(extension, boundaries[index - 1], boundaries[index]);
+            Path path = Files.createLink(directory.resolve(name), source.resolve(name));
+            files.add(open(path, boundaries[index - 1], boundaries[index], constructor));
+        }
+    }
+
+    private <T extends HistoryFile> T create(
+            String extension, List<? extends OffsetRange> ranges, Content content, Constructor<T> constructor)
+            throws IOException {
+        long startOffset = ranges.getFirst().getStartOffset();
+        long endOffset = ranges.getLast().getEndOffset();
+        Path path = directory.resolve(HistoryFile.createName(extension, startOffset, endOffset));
+        // An earlier attempt may have failed after it had written the file.
+        Files.deleteIfExists(path);
+        try (FileOutput output = new FileOutput(path)) {
+            content.writeTo(output);
+            output.finish();
+        }
+        return open(path, startOffset, endOffset, constructor);
+    }
+
+    private <T extends HistoryFile> T open(Path path, long startOffset, long endOffset, Constructor<T> constructor)
+            throws IOException {
+        MappedFile file = MappedFile.open(path, corruptionListener);
+        try {
+            return constructor.create(file, startOffset, endOffset);
+        } catch (IOException | RuntimeException error) {
+            file.close();
+            throw error;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.untaint.history;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Size-tiered merging of consecutive files. A merge makes its largest input at least {@code minGrowth} times larger, so
+ * each byte is rewritten, and the files of a range number, logarithmically in the size of the history. A merge that
+ * reaches half of {@code maxBytes} needs only a growth of 2, so the final files are never much smaller than that.
+ */
+record MergePolicy(double minGrowth, long maxBytes) {
+    /** Every run costs each lookup a probe, so runs are merged early. */
+    static final MergePolicy INDEX = new MergePolicy(3.5, 16L << 30);
+
+    /** Data files are merged only to limit their number, so most bytes are copied twice. */
+    static final MergePolicy DATA = new MergePolicy(24, 8L << 30);
+
+    private static final int MAX_INPUT_COUNT = 128;
+
+    static long sumBytes(List<? extends HistoryFile> files) {
+        return files.stream().mapToLong(file -> file.getFile().getFileBytes()).sum();
+    }
+
+    /** Returns the smallest merge of at most {@code limitBytes}, or an empty list. */
+    <T extends HistoryFile> List<T> selectInputs(List<T> files, Predicate<HistoryFile> isMergeable, long limitBytes) {
+        List<T> best = List.of();
+        long maxSumBytes = Math.min(maxBytes, limitBytes);
+        for (int first = 0; first < files.size(); first++) {
+            long sumBytes = 0;
+            long largestBytes = 0;
+            for (int last = first; last < Math.min(files.size(), first + MAX_INPUT_COUNT); last++) {
+                long fileBytes = files.get(last).getFile().getFileBytes();
+                sumBytes += fileBytes;
+                largestBytes = Math.max(largestBytes, fileBytes);
+                if (sumBytes > maxSumBytes || !isMergeable.test(files.get(last))) {
+                    break;
+                }
+                if (sumBytes >= (2 * sumBytes > maxBytes ? 2 : minGrowth) * largestBytes) {
+                    best = files.subList(first, last + 1);
+                    maxSumBytes = sumBytes - 1;
+                }
+            }
+        }
+        return best;
+    }
+}

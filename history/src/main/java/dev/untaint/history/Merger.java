@@ -1,0 +1,50 @@
+package dev.untaint.history;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Merges index runs, and data files, as their {@link MergePolicy} selects. Several threads may merge at once. */
+final class Merger {
+    private interface Merge<T> {
+        HistoryFile createFile(List<T> inputs) throws IOException;
+    }
+
+    /** A merge may use this fraction of the free space, so that it never fills the disk. */
+    private static final int FREE_SPACE_DIVISOR = 4;
+
+    private final Catalog catalog;
+    private final FileDirectory directory;
+
+    Merger(Catalog catalog, FileDirectory directory) {
+        this.catalog = catalog;
+        this.directory = directory;
+    }
+
+    /** Runs at most one merge of each kind, each of at most {@code limitBytes}, and returns whether it ran any. */
+    boolean mergeFiles(long limitBytes) throws IOException {
+        boolean mergedRuns = merge(IndexRun.class, MergePolicy.INDEX, limitBytes, this::mergeRuns);
+        boolean mergedData = merge(DataFile.class, MergePolicy.DATA, limitBytes, directory::createDataFile);
+        return mergedRuns || mergedData;
+    }
+
+    private IndexRun mergeRuns(List<IndexRun> runs) throws IOException {
+        return directory.createIndexRun(
+                runs, type -> MergingCursor.merge(runs.stream().map(run -> run.getSection(type)).toList()));
+    }
+
+    private <T extends HistoryFile> boolean merge(Class<T> type, MergePolicy policy, long limitBytes, Merge<T> merge)
+            throws IOException {
+        List<T> inputs = policy.selectInputs(catalog.getVersion().getFiles(type), catalog::isMergeable, limitBytes);
+        if (inputs.isEmpty()
+                || MergePolicy.sumBytes(inputs) > directory.getUsableBytes() / FREE_SPACE_DIVISOR
+                || !catalog.claimFiles(inputs)) {
+            return false;
+        }
+        try {
+            catalog.replaceFiles(inputs, merge.createFile(inputs));
+            return true;
+        } finally {
+            catalog.releaseFiles(inputs);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.untaint.history;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies all checksums at about 16 MiB/s, so that damage to bytes that nobody reads is found while the peers still
+ * have a copy. A pass starts when the history is opened, and an hour after the last one ended. One thread runs it.
+ */
+final class Scrubber {
+    private static final int SLICE_BYTES = 4 << 20;
+    private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+
+    private final Catalog catalog;
+    private final BaseStore base;
+    private final Deque<MappedFile> remainingFiles = new ArrayDeque<>();
+    private long position;
+    private byte @Nullable [] baseCursor;
+    private long nextSliceNanos = System.nanoTime();
+
+    Scrubber(Catalog catalog, BaseStore base) {
+        this.catalog = catalog;
+        this.base = base;
+    }
+
+    /** Verifies the next slice, if it is due. */
+    void scrubSlice() throws IOException {
+        if (System.nanoTime() - nextSliceNanos < 0) {
+            return;
+        }
+        if (baseCursor == null) {
+            catalog.getVersion().getFiles().forEach(file -> remainingFiles.add(file.getFile()));
+            baseCursor = new byte[0];
+        }
+        long remainingBytes = SLICE_BYTES;
+        while (remainingBytes > 0 && !remainingFiles.isEmpty()) {
+            remainingBytes -= scrubFile(remainingFiles.getFirst(), remainingBytes);
+        }
+        if (remainingBytes > 0) {
+            baseCursor = base.scrub(baseCursor, (int) remainingBytes);
+        }
+        nextSliceNanos = System.nanoTime() + (baseCursor == null ? PASS_INTERVAL_NANOS : SLICE_INTERVAL_NANOS);
+    }
+
+    private long scrubFile(MappedFile file, long maxBytes) {
+        long byteCount = Math.min(maxBytes, file.getBodyBytes() - position);
+        try {
+            file.scrub(position, position + byteCount);
+        } catch (IllegalStateException error) {
+            // A file that a merge has replaced was verified by that merge.
+            if (file.isOpen()) {
+                throw error;
+            }
+        }
+        position += byteCount;
+        if (position == file.getBodyBytes() || !file.isOpen()) {
+            file.clearVerifiedPages();
+            remainingFiles.removeFirst();
+            position = 0;
+        }
+        return byteCount;
+    }
+}

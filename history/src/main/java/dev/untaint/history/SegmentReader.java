@@ -1,0 +1,149 @@
+package dev.untaint.history;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.record.RecordView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the frames and postings of a {@link Catalog} without locks. One thread uses it at a time. */
+final class SegmentReader implements HistoryReader {
+    /** Most frames fit, so they take one copy. */
+    private static final int FIRST_COPY_BYTES = 128;
+
+    private final Catalog catalog;
+    private final Lookup lookup = new Lookup();
+    private final RecordView view = new RecordView();
+    private byte[] frame = new byte[4 * FIRST_COPY_BYTES];
+    private final ByteReader header = new ByteReader(frame);
+    private int recordLength;
+    private int shardId;
+    private long position;
+
+    SegmentReader(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    @Override
+    public void findOffsets(
+            Index index,
+            long term,
+            boolean writesOnly,
+            long fromOffset,
+            long toOffset,
+            int maxCount,
+            LongArrayList offsets) {
+        lookup.setResult(offsets, maxCount, writesOnly);
+        runLookup(IndexType.get(index.ordinal()), term, Math.max(fromOffset, catalog.getStartOffset()), toOffset, offsets);
+    }
+
+    /** Replaces the content of {@code offsets}, with expired records too unless they have been deleted. */
+    void findStoredOffsets(IndexType type, long term, long fromOffset, int maxCount, LongArrayList offsets) {
+        offsets.clear();
+        lookup.setResult(offsets, maxCount, false);
+        runLookup(type, term, fromOffset, Long.MAX_VALUE, offsets);
+    }
+
+    @Override
+    public @Nullable RecordView read(long offset) {
+        return offset >= catalog.getStartOffset() && readFrame(offset) ? wrapRecord() : null;
+    }
+
+    @Override
+    public int getShardId() {
+        return shardId;
+    }
+
+    @Override
+    public long getPosition() {
+        return position;
+    }
+
+    /** Loads the frame at {@code offset}, even if it has expired, or returns false if it has been deleted. */
+    boolean readFrame(long offset) {
+        while (true) {
+            Version version = catalog.getVersion();
+            FrameSource source = version.findFrameSource(offset);
+            if (source == null) {
+                return false;
+            }
+            try {
+                copyFrame(source, offset);
+                return true;
+            } catch (IllegalStateException error) {
+                catalog.requireNewVersion(version, error);
+            }
+        }
+    }
+
+    int getFrameBytes() {
+        return header.getPosition() + recordLength;
+    }
+
+    RecordView wrapRecord() {
+        return view.wrap(frame, header.getPosition(), recordLength);
+    }
+
+    byte[] copyRecord() {
+        return Arrays.copyOfRange(frame, header.getPosition(), getFrameBytes());
+    }
+
+    /** Loads each frame of a range in turn and passes its offset to {@code visitor}, until that returns false. */
+    void visitFrames(long fromOffset, long toOffset, LongPredicate visitor) {
+        long endOffset = Math.min(toOffset, catalog.getEndOffset());
+        long offset = findBoundary(fromOffset);
+        while (offset < endOffset) {
+            if (!readFrame(offset)) {
+                offset = catalog.getVersion().getFirstOffset();
+            } else if (offset < fromOffset || visitor.test(offset)) {
+                offset += getFrameBytes();
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** Returns the offset of a frame that is not after the first frame at {@code offset} or later. */
+    private long findBoundary(long offset) {
+        LongArrayList boundaries = new LongArrayList();
+        findStoredOffsets(IndexType.BOUNDARY, IndexType.ONLY_TERM, offset - IndexType.BOUNDARY_BYTES, 1, boundaries);
+        return boundaries.isEmpty() ? Long.MAX_VALUE : boundaries.getLong(0);
+    }
+
+    private void runLookup(IndexType type, long term, long fromOffset, long toOffset, LongArrayList offsets) {
+        lookup.type = type;
+        lookup.key = type.getKey(term);
+        lookup.fromOffset = fromOffset;
+        lookup.toOffset = Math.min(toOffset, catalog.getEndOffset());
+        int initialSize = offsets.size();
+        while (fromOffset < lookup.toOffset) {
+            Version version = catalog.getVersion();
+            try {
+                version.findPostings(lookup);
+                return;
+            } catch (IllegalStateException error) {
+                catalog.requireNewVersion(version, error);
+                offsets.size(initialSize);
+            }
+        }
+    }
+
+    private void copyFrame(FrameSource source, long offset) {
+        int copiedBytes = (int) Math.min(FIRST_COPY_BYTES, source.getEndOffset() - offset);
+        source.copyTo(offset, frame, 0, copiedBytes);
+        header.reset(frame, 0, copiedBytes);
+        recordLength = (int) header.readUnsigned();
+        shardId = (int) header.readUnsigned();
+        position = header.readUnsigned();
+        int frameBytes = getFrameBytes();
+        if (frameBytes > copiedBytes) {
+            if (frameBytes > frame.length) {
+                frame = Arrays.copyOf(frame, Math.max(frameBytes, 2 * frame.length));
+            }
+            source.copyTo(offset + copiedBytes, frame, copiedBytes, frameBytes - copiedBytes);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+package dev.untaint.history;
+
+/**
+ * The input of an {@link IndexSectionWriter}.
+ *
+ * @param maxKeyCount at least the number of distinct keys
+ */
+record SortedPostings(PostingCursor cursor, long postingCount, long maxKeyCount, long minKey, long maxKey) {}
