@@ -216,7 +216,7 @@ public final class Benchmark implements AutoCloseable {
         long callCount = monitor.readUsage().minus(startUsage).calls();
         var figures = BaselineFigures.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
         progress.accept(
-                "  %,.0f requests/s succeeded; p99 %.1f ms for queries, %.1f ms for commands; %.0f us of CPU and %.0f B per call"
+                "  %,.0f requests/s, query p99 %.1f ms, command p99 %.1f ms; per call %.0f us of CPU, %.0f B of log"
                         .formatted(
                                 figures.achievedRate(),
                                 figures.queryP99Millis(),

@@ -65,7 +65,7 @@ public final class ManagedCluster implements AutoCloseable {
         }
     }
 
-    /** Waits for a start-up in progress, then kills the nodes instead of draining them: their data is not used again. */
+    /** Waits for a start-up in progress, then kills the nodes instead of draining them: their data is not reused. */
     @Override
     public synchronized void close() {
         stopped = true;

@@ -74,7 +74,7 @@ final class BenchmarkPrinter {
     private void printTraffic(BaselineFigures baseline, RepairResult repair) {
         RepairImpact impact = repair.impact();
         out.printf(
-                "%nDuring the repair, %.1f%% of untainted requests succeeded within 1 s (%.1f%% in the worst second),%n",
+                "%nDuring the repair, %.1f%% of untainted requests succeeded within 1 s (worst second: %.1f%%),%n",
                 100 * impact.untaintedThroughputRatio(), 100 * impact.worstWindowRatio());
         out.printf(
                 "at %,.0f requests/s. The longest hold was %,d ms.%n%n",

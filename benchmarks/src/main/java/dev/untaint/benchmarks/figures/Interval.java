@@ -1,6 +1,6 @@
 package dev.untaint.benchmarks.figures;
 
-/** The times from {@code startNanos} up to, but excluding, {@code endNanos}, on the clock of {@link System#nanoTime}. */
+/** From {@code startNanos} to just before {@code endNanos}, on the clock of {@link System#nanoTime}. */
 public record Interval(long startNanos, long endNanos) {
     public boolean contains(long nanos) {
         return nanos - startNanos >= 0 && nanos - endNanos < 0;

@@ -49,12 +49,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length + "\r\n\r\n";
         ByteBuf buffer = channel.alloc().ioBuffer(head.length() + body.length);
         buffer.writeCharSequence(head, StandardCharsets.US_ASCII);
-        channel.writeAndFlush(buffer.writeBytes(body), channel.voidPromise());
+        var _ = channel.writeAndFlush(buffer.writeBytes(body), channel.voidPromise());
     }
 
     void closeIfTimedOut(long nowNanos) {
         if (exchange != null && exchange.hasTimedOut(nowNanos)) {
-            channel.close();
+            var _ = channel.close();
         }
     }
 
@@ -91,6 +91,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOGGER.debug("closing the connection to {}", host, cause);
-        context.close();
+        var _ = context.close();
     }
 }

@@ -88,7 +88,7 @@ abstract sealed class Driver permits OpenLoopDriver, ClosedLoopDriver {
                 result.completeExceptionally(e);
             }
         };
-        router.getEventLoop().schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
+        var _ = router.getEventLoop().schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
     }
 
     private void completeIfFinished() {

@@ -38,7 +38,7 @@ public final class LoadGenerator implements AutoCloseable {
         for (int index = 0; index < threadCount; index++) {
             EventLoop eventLoop = eventLoops.next();
             var router = new Router(eventLoop, topology, gateways, MAX_CONNECTION_COUNT / threadCount);
-            eventLoop.scheduleWithFixedDelay(router::failTimedOutRequests, 1, 1, TimeUnit.SECONDS);
+            var _ = eventLoop.scheduleWithFixedDelay(router::failTimedOutRequests, 1, 1, TimeUnit.SECONDS);
             routers.add(router);
         }
     }

@@ -72,14 +72,15 @@ final class SerialInterpreter {
     }
 
     @SuppressWarnings("unchecked")
-    private <O> O invoke(Call call, Trace trace, int depth) {
+    private @Nullable Object invoke(Call call, Trace trace, int depth) {
         trace.calls.add(call);
         trace.depth = Math.max(trace.depth, depth);
         var context = new Context(call, trace, depth);
-        return switch ((HandlerDefinition<Object, O>)
+        return switch ((HandlerDefinition<Object, Object>)
                 services.get(call.service()).handlers().get(call.handler())) {
-            case HandlerDefinition.Query<Object, O> query -> query.handler().handle(context, call.input());
-            case HandlerDefinition.Command<Object, O> command ->
+            case HandlerDefinition.Query<Object, Object> query ->
+                query.handler().handle(context, call.input());
+            case HandlerDefinition.Command<Object, Object> command ->
                 command.handler().handle(context, call.input());
         };
     }
@@ -115,7 +116,8 @@ final class SerialInterpreter {
 
         private <O> O callHandler(HandlerRef<?, O> handler, String key, @Nullable Object input) {
             stepHasOps = false;
-            return invoke(new Call(handler.service(), handler.name(), key, input), trace, depth + 1);
+            return handler.outputType()
+                    .cast(invoke(new Call(handler.service(), handler.name(), key, input), trace, depth + 1));
         }
 
         @Override
