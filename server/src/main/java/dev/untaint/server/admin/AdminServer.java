@@ -1,0 +1,123 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.server.replica.NodeReplicas;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/** The HTTP server of a log node: authentication, error responses and health. Each call has a virtual thread. */
+public final class AdminServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
+    private static final long MAX_BODY_BYTES = 16 << 20;
+
+    /** Jetty's status for closing the connection without the last chunk. */
+    private static final int ABORT_STATUS = -1;
+
+    private final NodeReplicas replicas;
+    private final byte[] authorization;
+    private final LeaderClient leaders;
+    private final Javalin server;
+
+    public AdminServer(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
+        this.replicas = replicas;
+        authorization = ("Bearer " + cluster.get().readAdminToken()).getBytes(StandardCharsets.UTF_8);
+        leaders = new LeaderClient(cluster);
+        server = Javalin.create(config -> {
+            config.startup.showJavalinBanner = false;
+            config.startup.showOldJavalinVersionWarning = false;
+            config.startup.startupWatcherEnabled = false;
+            config.concurrency.useVirtualThreads = true;
+            config.http.maxRequestSize = MAX_BODY_BYTES;
+            config.http.compressionStrategy = CompressionStrategy.NONE;
+            registerRoutes(config.routes);
+        });
+    }
+
+    public void start(InetSocketAddress address) {
+        server.start(address.getHostString(), address.getPort());
+    }
+
+    private void registerRoutes(RoutesConfig routes) {
+        LocalReplicas local = new LocalReplicas(replicas);
+        Routing routing = new Routing(replicas.getContext(), leaders);
+        routes.before("/v1/*", this::authenticate);
+        routes.get("/health/live", context -> Json.respond(context, Map.of("status", "live")));
+        routes.get("/health/ready", this::checkReady);
+        new RepairEndpoints(local, routing, leaders).register(routes);
+        new ReportEndpoints(replicas.getContext(), local, routing, leaders).register(routes);
+        new ClusterEndpoints(replicas, local, routing, leaders).register(routes);
+        routes.exception(HttpResponseException.class, this::respondWithError);
+        routes.exception(Exception.class, this::respondWithError);
+    }
+
+    private void authenticate(Context context) {
+        String header = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
+        if (!MessageDigest.isEqual(header.getBytes(StandardCharsets.UTF_8), authorization)) {
+            context.header(Header.WWW_AUTHENTICATE, "Bearer");
+            throw new ApiException(HttpStatus.UNAUTHORIZED, "unauthorized", "the call needs the header Authorization: Bearer TOKEN");
+        }
+    }
+
+    private void checkReady(Context context) {
+        String problem = replicas.getProblem();
+        if (!problem.isEmpty()) {
+            throw ApiException.createUnavailable(problem);
+        }
+        Json.respond(context, Map.of("status", "ready"));
+    }
+
+    private void respondWithError(Exception failure, Context context) {
+        ApiException error = toApiException(failure, context);
+        if (!context.res().isCommitted()) {
+            context.res().resetBuffer();
+            Json.respond(context.status(error.getStatus()), Map.of("error", error.getCode(), "message", String.valueOf(error.getMessage())));
+            return;
+        }
+        try {
+            context.res().sendError(ABORT_STATUS); // A list that breaks off must not look complete.
+        } catch (IOException abortFailure) {
+            LOG.debug("the connection of {} was already closed", context.path(), abortFailure);
+        }
+    }
+
+    private static ApiException toApiException(Exception failure, Context context) {
+        return switch (failure) {
+            case ApiException error -> error;
+            case HttpResponseException error when error.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode() ->
+                ApiException.createInvalid("the body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+            case HttpResponseException error ->
+                new ApiException(HttpStatus.forStatus(error.getStatus()), "invalid_request", String.valueOf(error.getMessage()));
+            case IOException _, JacksonIOException _ -> ApiException.createUnavailable("a connection failed: " + failure);
+            case UnrecognizedPropertyException error -> ApiException.createInvalid(
+                    "unknown member " + error.getPropertyName() + "; expected one of " + error.getKnownPropertyIds());
+            case JacksonException error -> ApiException.createInvalid("malformed JSON body: " + error.getOriginalMessage());
+            default -> {
+                LOG.error("{} {} failed", context.method(), context.path(), failure);
+                yield new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "internal_error", failure.toString());
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        server.stop();
+        leaders.close();
+    }
+}

@@ -1,0 +1,45 @@
+package dev.untaint.server.admin;
+
+import io.javalin.http.HttpStatus;
+
+/** Ends a call with an error response. */
+final class ApiException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final HttpStatus status;
+    private final String code;
+
+    ApiException(HttpStatus status, String code, String message) {
+        super(message, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    static ApiException createInvalid(String message) {
+        return new ApiException(HttpStatus.BAD_REQUEST, "invalid_request", message);
+    }
+
+    static ApiException createNotFound(String message) {
+        return new ApiException(HttpStatus.NOT_FOUND, "not_found", message);
+    }
+
+    static ApiException createConflict(String message) {
+        return new ApiException(HttpStatus.CONFLICT, "conflict", message);
+    }
+
+    static ApiException createUnavailable(String message) {
+        return new ApiException(HttpStatus.SERVICE_UNAVAILABLE, "unavailable", message);
+    }
+
+    HttpStatus getStatus() {
+        return status;
+    }
+
+    String getCode() {
+        return code;
+    }
+
+    boolean isUnavailable() {
+        return status == HttpStatus.SERVICE_UNAVAILABLE;
+    }
+}

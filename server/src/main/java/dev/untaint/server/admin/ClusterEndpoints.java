@@ -1,0 +1,109 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.history.History;
+import dev.untaint.server.replica.NodeReplicas;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** The calls about the whole cluster: its status and its history. */
+final class ClusterEndpoints {
+    private record GroupStatus(String leader, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
+
+    private record ClusterStatus(
+            String coordinator, List<String> logLeaders, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
+
+    private record CoordinatorName(String coordinator) {}
+
+    private final NodeReplicas replicas;
+    private final LocalReplicas local;
+    private final Routing routing;
+    private final LeaderClient leaders;
+
+    ClusterEndpoints(NodeReplicas replicas, LocalReplicas local, Routing routing, LeaderClient leaders) {
+        this.replicas = replicas;
+        this.local = local;
+        this.routing = routing;
+        this.leaders = leaders;
+    }
+
+    void register(RoutesConfig routes) {
+        routes.get("/v1/status", routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus));
+        routes.get("/v1/coordinator", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT,
+                context -> Json.respond(context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
+        routes.get("/v1/history", routing.asGroupList(_ -> prepareHistory()));
+        routes.get("/v1/counters", context -> Json.respond(context,
+                Map.of("cpu_nanos", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos())));
+    }
+
+    private void getGroupStatus(Context context) {
+        Topology topology = replicas.getContext().topology().get();
+        List<StreamState> streams = local.readGroup(LogGroup::getStreams);
+        Json.respond(context, new GroupStatus(
+                replicas.getNodeName(),
+                streams.stream().mapToLong(stream -> stream.summary().pendingSends()).sum(),
+                streams.stream().mapToLong(stream -> stream.summary().pendingEffects()).sum(),
+                replicas.getHistoryBytes(),
+                streams.stream().filter(stream -> !stream.open()).map(stream -> topology.getShard(stream.shardId()).getName()).toList()));
+    }
+
+    private void getClusterStatus(Context context) throws Exception {
+        List<GroupStatus> groups = collectGroupStatuses(context);
+        if (groups.size() > 1 && groups.stream().allMatch(group -> group.pendingSends == 0)) {
+            // A child request may have sent another in a group that had answered, and ended before its own answered.
+            groups = collectGroupStatuses(context);
+        }
+        try (InputStream body = leaders.get(context, LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
+            Json.respond(context, new ClusterStatus(
+                    Json.MAPPER.readValue(body, CoordinatorName.class).coordinator,
+                    groups.stream().map(GroupStatus::leader).toList(),
+                    groups.stream().mapToLong(GroupStatus::pendingSends).sum(),
+                    groups.stream().mapToLong(GroupStatus::pendingEffects).sum(),
+                    groups.stream().mapToLong(GroupStatus::historyBytes).sum(),
+                    groups.stream().flatMap(group -> group.downShards.stream()).toList()));
+        }
+    }
+
+    private List<GroupStatus> collectGroupStatuses(Context context) throws InterruptedException {
+        List<Callable<GroupStatus>> calls = IntStream.range(0, routing.getGroupCount())
+                .<Callable<GroupStatus>>mapToObj(group -> () -> {
+                    try (InputStream body = routing.getFromGroup(context, group, LeaderClient.SHORT_TIMEOUT)) {
+                        return Json.MAPPER.readValue(body, GroupStatus.class);
+                    }
+                })
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<GroupStatus> statuses = new ArrayList<>();
+            for (Future<GroupStatus> future : executor.invokeAll(calls)) {
+                if (future.state() == Future.State.FAILED) {
+                    throw ApiException.createUnavailable(String.valueOf(future.exceptionNow().getMessage()));
+                }
+                statuses.add(future.resultNow());
+            }
+            return statuses;
+        }
+    }
+
+    private Routing.ListWriter prepareHistory() {
+        History history = local.readGroup(LogGroup::getHistory);
+        long endOffset = history.getEndOffset();
+        return json -> {
+            HistoryJson lines = new HistoryJson(json, replicas.getContext().topology().get());
+            history.scan(history.getStartOffset(), endOffset, stored -> {
+                lines.writeRecord(stored);
+                return true;
+            });
+        };
+    }
+}

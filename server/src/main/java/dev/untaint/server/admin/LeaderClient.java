@@ -1,0 +1,115 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.core.cluster.NodeIds;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/**
+ * Calls the admin API of a group's leader. A node that does not lead answers a forwarded call with 503, so the client
+ * tries the replicas in turn, starting with the one that answered last. Thread-safe.
+ */
+final class LeaderClient implements AutoCloseable {
+    /** Names the metadata group wherever a log group's number is expected. */
+    static final int COORDINATOR = -1;
+
+    /** For a call that a leader answers from memory. It is short, so that a paused node delays little. */
+    static final Duration SHORT_TIMEOUT = Duration.ofMillis(800);
+
+    /** Until the first byte of a list, or for a call that waits for the log. */
+    static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
+
+    private static final String FORWARDED_HEADER = "Untaint-Forwarded";
+
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(SHORT_TIMEOUT)
+            .executor(Executors.newVirtualThreadPerTaskExecutor())
+            .build();
+    private final Supplier<ClusterFile> cluster;
+    private final Map<Integer, Integer> leaderReplicas = new ConcurrentHashMap<>();
+
+    LeaderClient(Supplier<ClusterFile> cluster) {
+        this.cluster = cluster;
+    }
+
+    static boolean isForwarded(Context context) {
+        return context.header(FORWARDED_HEADER) != null;
+    }
+
+    /** Sends the call of {@code context} to the leader of {@code group}, and relays the response. */
+    void forward(Context context, int group, Duration timeout) throws IOException {
+        String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
+        HttpResponse<InputStream> response = send(context, group, context.method().name(), target, context.bodyAsBytes(), timeout);
+        try (InputStream body = response.body()) {
+            context.status(response.statusCode());
+            response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
+            body.transferTo(context.res().getOutputStream());
+        }
+    }
+
+    /** Returns the body of a successful GET on behalf of the caller of {@code context}, or throws the error. */
+    InputStream get(Context context, int group, String target, Duration timeout) throws IOException {
+        HttpResponse<InputStream> response = send(context, group, "GET", target, new byte[0], timeout);
+        if (response.statusCode() == HttpStatus.OK.getCode()) {
+            return response.body();
+        }
+        try (InputStream body = response.body()) {
+            var error = Json.MAPPER.readTree(body);
+            throw new ApiException(HttpStatus.forStatus(response.statusCode()), error.path("error").asString(), error.path("message").asString());
+        }
+    }
+
+    private HttpResponse<InputStream> send(Context context, int group, String method, String target, byte[] body, Duration timeout) {
+        List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
+        int first = leaderReplicas.getOrDefault(group, 0);
+        List<String> failures = new ArrayList<>();
+        for (int count = 0; count < replicas.size(); count++) {
+            LogNodeConfig node = replicas.get((first + count) % replicas.size());
+            HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
+                    .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+                    .header(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION)))
+                    .header(FORWARDED_HEADER, "true")
+                    .timeout(timeout)
+                    .build();
+            try {
+                HttpResponse<InputStream> response = http.send(request, HttpResponse.BodyHandlers.ofInputStream());
+                if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
+                    leaderReplicas.put(group, node.replica());
+                    return response;
+                }
+                try (InputStream error = response.body()) {
+                    failures.add(node.name() + ": " + Json.MAPPER.readTree(error.readAllBytes()).path("message").asString());
+                }
+            } catch (IOException error) {
+                failures.add(node.name() + ": " + error.getClass().getSimpleName());
+                leaderReplicas.replace(group, node.replica(), (node.replica() + 1) % replicas.size());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                break;
+            }
+        }
+        String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
+        throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.coordinator.CommandResult;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.server.replica.NodeReplicas;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Lets the admin API's threads ask this node's state machines, which live on the owner thread. */
+final class LocalReplicas {
+    private static final long TIMEOUT_SECONDS = 5;
+
+    private final NodeReplicas replicas;
+
+    LocalReplicas(NodeReplicas replicas) {
+        this.replicas = replicas;
+    }
+
+    long getClusterTimeMillis() {
+        return call(result -> result.complete(replicas.getContext().clusterClock().getMillis()));
+    }
+
+    /** Reads the coordinator, or throws 503 if this node does not lead the metadata group. */
+    <T> T readCoordinator(Function<Coordinator, T> read) {
+        return call(result -> result.complete(read.apply(getLeadingCoordinator())));
+    }
+
+    /** Returns the id of the repair that {@code command} concerned, or throws its error. */
+    long submit(MetadataCommand command) {
+        CommandResult outcome = call(result -> getLeadingCoordinator().submit(command, result::complete));
+        return switch (outcome) {
+            case CommandResult.Accepted(long repairId) -> repairId;
+            case CommandResult.NotFound(String message) -> throw ApiException.createNotFound(message);
+            case CommandResult.Conflict(String message) -> throw ApiException.createConflict(message);
+            case CommandResult.Unavailable _ -> throw ApiException.createUnavailable("the coordinator changed");
+        };
+    }
+
+    /** Returns the durable status that this node's replica of the metadata group has, even as a follower. */
+    Optional<RepairStatus> findFollowerStatus(long repairId) {
+        return call(result -> result.complete(
+                Optional.ofNullable(replicas.findCoordinator()).map(coordinator -> coordinator.findStatus(repairId))));
+    }
+
+    /** Reads this node's log group once it is known to hold all that was acknowledged, or throws 503. */
+    <T> T readGroup(Function<LogGroup, T> read) {
+        LogGroup group = call(result -> {
+            LogGroup candidate = replicas.findGroup();
+            ApiException notLeader = ApiException.createUnavailable("this node does not lead its log group");
+            if (candidate == null) {
+                throw notLeader;
+            }
+            candidate.confirmLeadership(confirmed -> {
+                boolean _ = confirmed ? result.complete(candidate) : result.completeExceptionally(notLeader);
+            });
+        });
+        return call(result -> result.complete(read.apply(group)));
+    }
+
+    private Coordinator getLeadingCoordinator() {
+        Coordinator coordinator = replicas.findCoordinator();
+        if (coordinator == null || !coordinator.isLeader()) {
+            throw ApiException.createUnavailable("this node is not the coordinator");
+        }
+        return coordinator;
+    }
+
+    private <T> T call(Consumer<CompletableFuture<T>> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        replicas.getOwnerExecutor().execute(() -> {
+            try {
+                task.accept(result);
+            } catch (RuntimeException error) {
+                result.completeExceptionally(error);
+            }
+        });
+        try {
+            return result.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException error) {
+            throw error.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(error);
+        } catch (TimeoutException _) {
+            throw ApiException.createUnavailable("the replicated log did not commit within " + TIMEOUT_SECONDS + " s");
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw ApiException.createUnavailable("this node is stopping");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tools.jackson.core.JsonGenerator;
+
+/** Wraps handlers so that they run where their data is: on the coordinator, or on the leaders of the log groups. */
+final class Routing {
+    /** Writes the lines of one log group. */
+    interface ListWriter {
+        void write(JsonGenerator json);
+    }
+
+    private static final String GROUP_PARAMETER = "group";
+
+    private final LogNodeContext node;
+    private final LeaderClient leaders;
+
+    Routing(LogNodeContext node, LeaderClient leaders) {
+        this.node = node;
+        this.leaders = leaders;
+    }
+
+    /** {@code handler} throws 503 on a node that is not the coordinator. */
+    Handler onCoordinator(Duration timeout, Handler handler) {
+        return context -> runOnLeader(context, LeaderClient.COORDINATOR, timeout, handler);
+    }
+
+    /** With the parameter {@code group}, runs {@code onGroup} on that group's leader, and otherwise {@code onCluster}. */
+    Handler byGroup(Duration timeout, Handler onGroup, Handler onCluster) {
+        return context -> {
+            String text = context.queryParam(GROUP_PARAMETER);
+            if (text == null) {
+                onCluster.handle(context);
+                return;
+            }
+            int group = IntStream.range(0, getGroupCount())
+                    .filter(candidate -> text.equals(Integer.toString(candidate)))
+                    .findFirst()
+                    .orElseThrow(() -> ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
+            if (group == node.getGroup()) {
+                runOnLeader(context, group, timeout, onGroup);
+            } else {
+                leaders.forward(context, group, timeout);
+            }
+        };
+    }
+
+    /**
+     * Streams the lines of one group, or of all groups in turn.
+     *
+     * @param prepareList runs on a group's leader, and throws any error before the response starts
+     */
+    Handler asGroupList(Function<Context, ListWriter> prepareList) {
+        return byGroup(
+                LeaderClient.LONG_TIMEOUT,
+                context -> {
+                    ListWriter writer = prepareList.apply(context);
+                    context.contentType(Json.LINES_TYPE).res().flushBuffer();
+                    try (JsonGenerator json = Json.MAPPER.createGenerator(context.res().getOutputStream())) {
+                        writer.write(json);
+                    }
+                },
+                context -> {
+                    context.contentType(Json.LINES_TYPE);
+                    for (int group = 0; group < getGroupCount(); group++) {
+                        try (InputStream lines = getFromGroup(context, group, LeaderClient.LONG_TIMEOUT)) {
+                            lines.transferTo(context.res().getOutputStream());
+                        }
+                    }
+                });
+    }
+
+    /** Makes the GET call of {@code context} on one group. */
+    InputStream getFromGroup(Context context, int group, Duration timeout) throws IOException {
+        String query = context.queryString() == null ? "" : "&" + context.queryString();
+        return leaders.get(context, group, context.path() + "?" + GROUP_PARAMETER + "=" + group + query, timeout);
+    }
+
+    int getGroupCount() {
+        return node.topology().get().getGroupCount();
+    }
+
+    private void runOnLeader(Context context, int group, Duration timeout, Handler handler) throws Exception {
+        try {
+            handler.handle(context);
+        } catch (ApiException error) {
+            if (!error.isUnavailable() || LeaderClient.isForwarded(context)) {
+                throw error;
+            }
+            leaders.forward(context, group, timeout);
+        }
+    }
+}

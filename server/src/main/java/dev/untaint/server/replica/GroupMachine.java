@@ -1,0 +1,63 @@
+package dev.untaint.server.replica;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.group.GroupSnapshot;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.history.SegmentHistory;
+import dev.untaint.replication.Checkpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A log group with its history and its checkpoint files. */
+final class GroupMachine extends HostedMachine<LogGroup> {
+    private final SegmentHistory history;
+    private final GroupSnapshotFiles files;
+
+    private GroupMachine(LogGroup group, SegmentHistory history, GroupSnapshotFiles files) {
+        super(group);
+        this.history = history;
+        this.files = files;
+    }
+
+    static GroupMachine open(
+            LogNodeContext node, ReplicatedLog log, Path workingDirectory, @Nullable Path checkpointDirectory, boolean indexesEnabled)
+            throws IOException {
+        GroupSnapshotFiles files = new GroupSnapshotFiles(workingDirectory);
+        GroupSnapshot snapshot = checkpointDirectory == null ? GroupSnapshot.EMPTY : files.read(checkpointDirectory);
+        SegmentHistory history = SegmentHistory.open(
+                workingDirectory, checkpointDirectory, node.topology(), indexesEnabled, error -> log.reportCorruption(error.toString()));
+        return new GroupMachine(new LogGroup(node, log, snapshot, history), history, files);
+    }
+
+    SegmentHistory getHistory() {
+        return history;
+    }
+
+    /** While the history's disk is behind or full, appends are dropped, and the shards resend them. */
+    void onMessage(int senderNodeId, Message message) {
+        boolean refused = message instanceof StreamMessage.Append append && append.recordCount() > 0 && history.getProblem() != null;
+        if (!refused && findMachine() != null) {
+            machine.onMessage(senderNodeId, message);
+        }
+    }
+
+    @Override
+    public Checkpoint captureCheckpoint() {
+        GroupSnapshot snapshot = machine.createSnapshot();
+        var historyCheckpoint = history.captureCheckpoint();
+        return directory -> {
+            historyCheckpoint.writeTo(directory);
+            files.write(directory, snapshot);
+        };
+    }
+
+    @Override
+    public void close() {
+        super.close();
+        history.close();
+    }
+}

@@ -1,0 +1,177 @@
+package dev.untaint.server.replica;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.Message;
+import dev.untaint.replication.RaftReplica;
+import dev.untaint.replication.ReplicaOptions;
+import dev.untaint.replication.StateMachineFactory;
+import dev.untaint.transport.NodeHost;
+import dev.untaint.transport.TransportListener;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one log node: its log group's and, in group 0, the metadata group's. It routes the node's messages to
+ * their current state machines, which a replica replaces when it rebuilds itself from its peers.
+ */
+public final class NodeReplicas implements TransportListener, AutoCloseable {
+    private static final long CLUSTER_FILE_CHECK_MILLIS = 500;
+    private static final long METADATA_CHECKPOINT_BYTES = 1 << 20;
+
+    private record Replica(RaftReplica log, ToIntFunction<LogNodeConfig> port) {}
+
+    private final NodeHost host;
+    private final LogNodeConfig config;
+    private final LogNodeContext context;
+    private final List<Replica> replicas = new CopyOnWriteArrayList<>();
+    private volatile ClusterFile clusterFile;
+    private volatile Topology topology;
+    private volatile @Nullable GroupMachine group;
+    private volatile @Nullable MetadataMachine metadata;
+    private @Nullable Future<?> clusterFileCheck;
+
+    public NodeReplicas(NodeHost host, LogNodeConfig config) {
+        this.host = host;
+        this.config = config;
+        clusterFile = host.getClusterFile();
+        topology = clusterFile.toTopology();
+        Environment environment = host.getEnvironment();
+        context = new LogNodeContext(
+                config.getNodeId(),
+                () -> topology,
+                environment,
+                host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> topology, environment)),
+                TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
+                clusterFile.settings().maxClosureRequests());
+    }
+
+    public void start() throws IOException {
+        host.start(this);
+        boolean indexesEnabled = clusterFile.settings().trackingEnabled();
+        startReplica("log-" + config.group(), LogNodeConfig::replicationPort, config.group() % NodeIds.REPLICA_COUNT,
+                ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES, (log, workingDirectory, checkpointDirectory) -> {
+                    GroupMachine machine = GroupMachine.open(context, log, workingDirectory, checkpointDirectory, indexesEnabled);
+                    group = machine;
+                    return machine;
+                });
+        if (config.runsMetadataGroup()) {
+            // Not the preferred leader of log group 0, so that one crash does not take both.
+            startReplica("metadata", LogNodeConfig::metadataPort, 1, METADATA_CHECKPOINT_BYTES, (log, _, checkpointDirectory) -> {
+                MetadataMachine machine = new MetadataMachine(context, log, checkpointDirectory);
+                metadata = machine;
+                return machine;
+            });
+        }
+        clusterFileCheck = host.getLoop().scheduleRepeatedly(CLUSTER_FILE_CHECK_MILLIS, this::followClusterFile);
+    }
+
+    private void startReplica(String name, ToIntFunction<LogNodeConfig> port, int preferredLeader, long checkpointBytes,
+            StateMachineFactory factory) throws IOException {
+        var options = new ReplicaOptions(config.dataDirectory().resolve(name), clusterFile.clusterId(), name, config.replica(),
+                getPeers(port), preferredLeader, checkpointBytes);
+        replicas.add(new Replica(RaftReplica.start(options, host.getLoop(), factory), port));
+    }
+
+    private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {
+        return clusterFile.getLogNodes(config.group()).stream()
+                .map(peer -> InetSocketAddress.createUnresolved(peer.host(), port.applyAsInt(peer)))
+                .toList();
+    }
+
+    private void followClusterFile() {
+        if (!host.getClusterFile().equals(clusterFile)) {
+            clusterFile = host.getClusterFile();
+            topology = clusterFile.toTopology();
+            replicas.forEach(replica -> replica.log.updatePeers(getPeers(replica.port)));
+        }
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, Message message) {
+        GroupMachine groupMachine = group;
+        if (message instanceof ControlMessage && !NodeIds.isLogNode(senderNodeId)) {
+            return; // A shard has no say in repairs.
+        }
+        if (message instanceof ControlMessage.TimeSample sample) {
+            context.clusterClock().onSample(senderNodeId, sample);
+        } else if (message instanceof ControlMessage.GroupReport report) {
+            Coordinator coordinator = findCoordinator();
+            if (coordinator != null) {
+                coordinator.onReport(senderNodeId, report);
+            }
+        } else if (groupMachine != null) {
+            groupMachine.onMessage(senderNodeId, message);
+        }
+    }
+
+    @Override
+    public void onDisconnect(int nodeId) {
+        // Every message to and from a log node is repeated until it has had its effect.
+    }
+
+    /** Only the owner thread may call this, and use the result. */
+    public @Nullable LogGroup findGroup() {
+        GroupMachine machine = group;
+        return machine == null ? null : machine.findMachine();
+    }
+
+    /** Only the owner thread may call this, and use the result. */
+    public @Nullable Coordinator findCoordinator() {
+        MetadataMachine machine = metadata;
+        return machine == null ? null : machine.findMachine();
+    }
+
+    public Executor getOwnerExecutor() {
+        return host.getLoop();
+    }
+
+    public LogNodeContext getContext() {
+        return context;
+    }
+
+    public String getNodeName() {
+        return config.name();
+    }
+
+    public long getHistoryBytes() {
+        GroupMachine machine = group;
+        return machine == null ? 0 : machine.getHistory().getDiskBytes();
+    }
+
+    /** Returns why this node is not a working member of its groups, or an empty string. */
+    public String getProblem() {
+        for (Replica replica : replicas) {
+            String problem = replica.log.getProblem();
+            if (!problem.isEmpty() || replica.log.getLeaderReplica() < 0) {
+                return problem.isEmpty() ? "no leader is known" : problem;
+            }
+        }
+        GroupMachine machine = group;
+        return machine == null ? "the history is loading" : Objects.requireNonNullElse(machine.getHistory().getProblem(), "");
+    }
+
+    @Override
+    public void close() {
+        if (clusterFileCheck != null) {
+            clusterFileCheck.cancel(false);
+        }
+        replicas.forEach(replica -> replica.log.close());
+    }
+}

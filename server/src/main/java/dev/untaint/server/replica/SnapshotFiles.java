@@ -1,0 +1,50 @@
+package dev.untaint.server.replica;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.Codecs;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads and writes one encoded value as a file.
+ *
+ * <pre>
+ * | format version: 4 bytes | CRC32C of the value: 4 bytes | value |
+ * </pre>
+ */
+final class SnapshotFiles {
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 8;
+
+    private SnapshotFiles() {}
+
+    static <T> void write(Path file, Class<T> type, T value) throws IOException {
+        byte[] bytes = Codecs.get(type).encode(value);
+        try (OutputStream output = Files.newOutputStream(file)) {
+            output.write(ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION).putInt(computeChecksum(bytes, 0)).array());
+            output.write(bytes);
+        }
+    }
+
+    static <T> T read(Path file, Class<T> type) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        ByteBuffer header = ByteBuffer.wrap(bytes);
+        if (bytes.length < HEADER_BYTES || header.getInt(4) != computeChecksum(bytes, HEADER_BYTES)) {
+            throw new IOException("the checksum of " + file + " does not match");
+        }
+        if (header.getInt(0) != FORMAT_VERSION) {
+            throw new IOException(file + " has format version " + header.getInt(0) + ", expected " + FORMAT_VERSION);
+        }
+        return Codecs.get(type).read(new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, bytes.length - offset);
+        return (int) checksum.getValue();
+    }
+}
