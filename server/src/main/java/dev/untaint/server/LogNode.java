@@ -47,7 +47,8 @@ public final class LogNode implements AutoCloseable {
 
     /** Leaves cores for the event loop and for replication, so that live traffic comes first. */
     private static int getTracerThreadCount() {
-        return Integer.getInteger("untaint.tracer.threads", Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 8));
+        return Integer.getInteger(
+                "untaint.tracer.threads", Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 8));
     }
 
     @Override

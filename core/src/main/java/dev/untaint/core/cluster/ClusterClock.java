@@ -25,7 +25,8 @@ public final class ClusterClock {
     }
 
     public void onSample(int senderNodeId, ControlMessage.TimeSample sample) {
-        sources[NodeIds.getReplica(senderNodeId)].addSample(sample.wallMillis(), environment.clock().getMonotonicMillis());
+        sources[NodeIds.getReplica(senderNodeId)].addSample(
+                sample.wallMillis(), environment.clock().getMonotonicMillis());
     }
 
     /** Without all three sources, returns the earliest: an id from the future cannot be taken back. */

@@ -57,7 +57,8 @@ public final class Codecs {
     static Codec<Object> getComponentCodec(AnnotatedType type) {
         if (type instanceof AnnotatedParameterizedType list
                 && ((ParameterizedType) list.getType()).getRawType() == List.class) {
-            return (Codec<Object>) (Codec<?>) createListCodec(getComponentCodec(list.getAnnotatedActualTypeArguments()[0]));
+            return (Codec<Object>)
+                    (Codec<?>) createListCodec(getComponentCodec(list.getAnnotatedActualTypeArguments()[0]));
         }
         return (Codec<Object>) get((Class<?>) type.getType());
     }
@@ -66,7 +67,8 @@ public final class Codecs {
         if (type == long.class || type == Long.class) {
             return new Functions<Long>(ByteWriter::writeSigned, ByteReader::readSigned);
         } else if (type == int.class || type == Integer.class) {
-            return new Functions<Integer>((writer, value) -> writer.writeSigned(value), reader -> (int) reader.readSigned());
+            return new Functions<Integer>(
+                    (writer, value) -> writer.writeSigned(value), reader -> (int) reader.readSigned());
         } else if (type == boolean.class || type == Boolean.class) {
             return createConstantCodec(new Boolean[] {false, true});
         } else if (type == String.class) {
@@ -115,7 +117,8 @@ public final class Codecs {
         return values;
     }
 
-    private record Functions<T>(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) implements Codec<T> {
+    private record Functions<T>(BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder)
+            implements Codec<T> {
         @Override
         public void write(ByteWriter writer, T value) {
             encoder.accept(writer, value);

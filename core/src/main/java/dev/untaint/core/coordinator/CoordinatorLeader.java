@@ -92,7 +92,8 @@ final class CoordinatorLeader {
                 ? null
                 : new ControlMessage.Decision(commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done);
         List<Object> version = List.of(
-                Optional.ofNullable(decision), scheduler.getRuns().stream().map(RunControl::getVersion).toList());
+                Optional.ofNullable(decision),
+                scheduler.getRuns().stream().map(RunControl::getVersion).toList());
         long now = node.getMonotonicMillis();
         if (version.equals(sentVersion) && now - directiveMillis < DIRECTIVE_MILLIS) {
             return;
@@ -100,8 +101,11 @@ final class CoordinatorLeader {
         sentVersion = version;
         directiveMillis = now;
         long timeMillis = node.clusterClock().getMillis();
-        long expireBeforeMillis = state.getRepairs().stream().filter(Repair::isOpen).mapToLong(Repair::createdMillis)
-                .reduce(timeMillis, Math::min) - node.retentionMillis();
+        long expireBeforeMillis = state.getRepairs().stream()
+                        .filter(Repair::isOpen)
+                        .mapToLong(Repair::createdMillis)
+                        .reduce(timeMillis, Math::min)
+                - node.retentionMillis();
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
         createStamp();
         for (int group = 0; group < groups.getGroupCount(); group++) {
@@ -124,7 +128,8 @@ final class CoordinatorLeader {
         for (Repair repair : state.getRepairs()) {
             if (repair.state() instanceof Repair.Done done
                     && done.doneMillis() < doneBeforeMillis
-                    && groups.allMatch(report -> report.finish().minFinishedEpoch() >= done.commit().epoch())) {
+                    && groups.allMatch(report ->
+                            report.finish().minFinishedEpoch() >= done.commit().epoch())) {
                 epoch = Math.max(epoch, done.commit().epoch());
             }
         }

@@ -31,7 +31,9 @@ final class GroupReports {
     }
 
     void add(int senderNodeId, GroupReport report) {
-        entries.merge(NodeIds.getGroup(senderNodeId), new Entry(senderNodeId, report, node.getMonotonicMillis()),
+        entries.merge(
+                NodeIds.getGroup(senderNodeId),
+                new Entry(senderNodeId, report, node.getMonotonicMillis()),
                 (old, next) -> next.report.stamp().isAfter(old.report.stamp()) ? next : old);
     }
 
@@ -52,7 +54,8 @@ final class GroupReports {
     /** Returns the last known leaders, in group order. */
     List<ControlMessage.Leader> getLeaders() {
         return entries.values().stream()
-                .map(entry -> new ControlMessage.Leader(entry.nodeId, entry.report.stamp().term()))
+                .map(entry -> new ControlMessage.Leader(
+                        entry.nodeId, entry.report.stamp().term()))
                 .toList();
     }
 
@@ -67,6 +70,10 @@ final class GroupReports {
     }
 
     List<String> describeGroups(Predicate<Integer> condition) {
-        return IntStream.range(0, getGroupCount()).boxed().filter(condition).map(group -> "log group " + group).toList();
+        return IntStream.range(0, getGroupCount())
+                .boxed()
+                .filter(condition)
+                .map(group -> "log group " + group)
+                .toList();
     }
 }

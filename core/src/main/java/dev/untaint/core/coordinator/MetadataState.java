@@ -44,19 +44,23 @@ final class MetadataState {
     @Nullable Repair findLastCommitted() {
         return repairs.values().stream()
                 .filter(repair -> repair.findCommit() != null)
-                .max(Comparator.comparingInt(repair -> Objects.requireNonNull(repair.findCommit()).epoch()))
+                .max(Comparator.comparingInt(
+                        repair -> Objects.requireNonNull(repair.findCommit()).epoch()))
                 .orElse(null);
     }
 
     int getEpoch() {
-        return (int) repairs.values().stream().filter(repair -> repair.findCommit() != null).count();
+        return (int) repairs.values().stream()
+                .filter(repair -> repair.findCommit() != null)
+                .count();
     }
 
     /** Returns the one repair that is being applied: the committed one, or else the head of the queue. */
     @Nullable Repair findCurrent() {
         return repairs.values().stream()
                 .filter(repair -> repair.state() instanceof Repair.Committed || repair.state() instanceof Repair.Queued)
-                .min(Comparator.comparingLong(repair -> repair.state() instanceof Repair.Queued queued ? queued.order() : 0))
+                .min(Comparator.comparingLong(
+                        repair -> repair.state() instanceof Repair.Queued queued ? queued.order() : 0))
                 .orElse(null);
     }
 
@@ -64,19 +68,29 @@ final class MetadataState {
         return switch (command) {
             case MetadataCommand.Barrier _ -> new Accepted(0);
             case MetadataCommand.Create create -> createRepair(create);
-            case MetadataCommand.Apply(long id, long maxTaintedRequests) -> updateRepair(id, repair -> switch (repair.state()) {
-                case Repair.Unapplied _ -> repair.withState(new Repair.Queued(++lastOrder, maxTaintedRequests));
-                case Repair.Cancelled _ -> null;
-                default -> repair;
-            });
+            case MetadataCommand.Apply(long id, long maxTaintedRequests) ->
+                updateRepair(id, repair -> switch (repair.state()) {
+                    case Repair.Unapplied _ -> repair.withState(new Repair.Queued(++lastOrder, maxTaintedRequests));
+                    case Repair.Cancelled _ -> null;
+                    default -> repair;
+                });
             case MetadataCommand.Cancel(long id, String reason) -> cancelRepair(id, reason);
-            case MetadataCommand.RecordPlan(long id, Repair.Plan plan) -> updateRepair(id, repair -> repair.withPlan(plan));
-            case MetadataCommand.Suspend(long id, String reason) -> updateRepair(id,
-                    repair -> repair.state() instanceof Repair.Queued ? repair.withState(new Repair.Unapplied(reason)) : null);
-            case MetadataCommand.Commit(long id, Repair.Committed commit) -> updateRepair(id,
-                    repair -> repair.state() instanceof Repair.Queued && commit.epoch() == getEpoch() + 1 ? repair.withState(commit) : null);
-            case MetadataCommand.Finish(long id, Repair.Done done) -> updateRepair(id,
-                    repair -> repair.state() instanceof Repair.Committed ? repair.withState(done) : null);
+            case MetadataCommand.RecordPlan(long id, Repair.Plan plan) ->
+                updateRepair(id, repair -> repair.withPlan(plan));
+            case MetadataCommand.Suspend(long id, String reason) ->
+                updateRepair(
+                        id,
+                        repair -> repair.state() instanceof Repair.Queued
+                                ? repair.withState(new Repair.Unapplied(reason))
+                                : null);
+            case MetadataCommand.Commit(long id, Repair.Committed commit) ->
+                updateRepair(
+                        id,
+                        repair -> repair.state() instanceof Repair.Queued && commit.epoch() == getEpoch() + 1
+                                ? repair.withState(commit)
+                                : null);
+            case MetadataCommand.Finish(long id, Repair.Done done) ->
+                updateRepair(id, repair -> repair.state() instanceof Repair.Committed ? repair.withState(done) : null);
         };
     }
 
@@ -92,15 +106,23 @@ final class MetadataState {
             return new Conflict("the limit of " + MAX_OPEN_REPAIRS + " open repairs is reached; cancel a plan first");
         }
         Repair.State state = create.apply() ? new Repair.Queued(++lastOrder, Long.MAX_VALUE) : new Repair.Unapplied("");
-        putRepair(new Repair(++lastRepairId, create.selector(), create.idempotencyKey(), create.requestDigest(),
-                create.timeMillis(), null, state));
+        putRepair(new Repair(
+                ++lastRepairId,
+                create.selector(),
+                create.idempotencyKey(),
+                create.requestDigest(),
+                create.timeMillis(),
+                null,
+                state));
         return new Accepted(lastRepairId);
     }
 
     private CommandResult cancelRepair(long repairId, String reason) {
-        CommandResult result = updateRepair(repairId, repair -> repair.isUncommitted()
-                ? repair.withState(new Repair.Cancelled(reason))
-                : repair.state() instanceof Repair.Cancelled ? repair : null);
+        CommandResult result = updateRepair(
+                repairId,
+                repair -> repair.isUncommitted()
+                        ? repair.withState(new Repair.Cancelled(reason))
+                        : repair.state() instanceof Repair.Cancelled ? repair : null);
         repairs.descendingMap().values().stream()
                 .filter(repair -> repair.state() instanceof Repair.Cancelled)
                 .skip(MAX_CANCELLED_REPAIRS)
@@ -117,7 +139,8 @@ final class MetadataState {
         }
         Repair next = transition.apply(repair);
         if (next == null) {
-            return new Conflict("repair " + repairId + (repair.findCommit() != null ? " has committed" : " is cancelled"));
+            return new Conflict(
+                    "repair " + repairId + (repair.findCommit() != null ? " has committed" : " is cancelled"));
         }
         putRepair(next);
         return new Accepted(repairId);

@@ -37,7 +37,8 @@ final class ProgressMonitor {
             if (repair.isOpen()) {
                 // A repair without a run waits for the current one, and progresses with it.
                 Repair working = current != null && scheduler.findRun(repair.id()) == null ? current : repair;
-                Progress progress = new Progress(31 * measureProgress(working) + repair.state().hashCode(), now);
+                Progress progress = new Progress(
+                        31 * measureProgress(working) + repair.state().hashCode(), now);
                 progressByRepair.merge(repair.id(), progress, (old, next) -> old.value == next.value ? old : next);
             } else {
                 progressByRepair.remove(repair.id());
@@ -48,7 +49,9 @@ final class ProgressMonitor {
     private long measureProgress(Repair repair) {
         RunControl run = scheduler.findRun(repair.id());
         if (repair.state() instanceof Repair.Committed commit) {
-            return streamFinishReports(commit).mapToLong(report -> 1 + report.activity().progress()).sum();
+            return streamFinishReports(commit)
+                    .mapToLong(report -> 1 + report.activity().progress())
+                    .sum();
         }
         return run == null ? 0 : run.getProgress();
     }
@@ -57,21 +60,27 @@ final class ProgressMonitor {
         RepairStatus status = RepairStatus.of(repair);
         RunControl run = scheduler.findRun(repair.id());
         if (repair.state() instanceof Repair.Committed commit) {
-            long sweptFields = streamFinishReports(commit).mapToLong(FinishReport::changedFields).sum();
-            status = new RepairStatus(repair, status.phase(), List.of(), status.counts(), status.changedFields(), sweptFields);
+            long sweptFields = streamFinishReports(commit)
+                    .mapToLong(FinishReport::changedFields)
+                    .sum();
+            status = new RepairStatus(
+                    repair, status.phase(), List.of(), status.counts(), status.changedFields(), sweptFields);
         } else if (run != null && repair.isUncommitted()) {
-            Phase phase = repair.state() instanceof Repair.Unapplied ? status.phase() : switch (run.getPhase()) {
-                case TRACE -> Phase.TRACING;
-                case STAGE -> Phase.STAGING;
-                case FENCE, PREPARE -> Phase.FENCING;
-            };
+            Phase phase = repair.state() instanceof Repair.Unapplied
+                    ? status.phase()
+                    : switch (run.getPhase()) {
+                        case TRACE -> Phase.TRACING;
+                        case STAGE -> Phase.STAGING;
+                        case FENCE, PREPARE -> Phase.FENCING;
+                    };
             TraceCounts counts = phase == Phase.PLANNED
                     ? Objects.requireNonNullElse(run.getCompleteCounts(), status.counts())
                     : run.getCounts();
             status = new RepairStatus(repair, phase, List.of(), counts, counts.dirtyFields(), 0);
         }
         Progress progress = progressByRepair.get(repair.id());
-        boolean blocked = progress != null && node.getMonotonicMillis() - progress.sinceMillis >= RepairStatus.BLOCKED_MILLIS;
+        boolean blocked =
+                progress != null && node.getMonotonicMillis() - progress.sinceMillis >= RepairStatus.BLOCKED_MILLIS;
         return blocked ? status.withBlockedOn(describeWaits(repair, run)) : status;
     }
 
@@ -88,7 +97,8 @@ final class ProgressMonitor {
         }
         List<String> names = new ArrayList<>(groups.describeSilentGroups());
         if (repair.state() instanceof Repair.Committed commit) {
-            streamFinishReports(commit).forEach(report -> names.addAll(report.activity().waitingFor()));
+            streamFinishReports(commit)
+                    .forEach(report -> names.addAll(report.activity().waitingFor()));
         }
         if (names.isEmpty()) {
             names.addAll(groups.describeGroups(group -> {
@@ -100,6 +110,8 @@ final class ProgressMonitor {
     }
 
     private Stream<FinishReport> streamFinishReports(Repair.Committed commit) {
-        return groups.streamReports().map(ControlMessage.GroupReport::finish).filter(report -> report.epoch() == commit.epoch());
+        return groups.streamReports()
+                .map(ControlMessage.GroupReport::finish)
+                .filter(report -> report.epoch() == commit.epoch());
     }
 }

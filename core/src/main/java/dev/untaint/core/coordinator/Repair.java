@@ -13,7 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param plan absent until a run has completed its first round
  */
 public record Repair(
-        long id, Selector selector, String idempotencyKey, long requestDigest, long createdMillis, @Nullable Plan plan, State state) {
+        long id,
+        Selector selector,
+        String idempotencyKey,
+        long requestDigest,
+        long createdMillis,
+        @Nullable Plan plan,
+        State state) {
 
     /** {@code durationMillis} counts from the creation of the repair to its first complete closure. */
     public record Plan(TraceCounts counts, long durationMillis) {}
@@ -40,7 +46,8 @@ public record Repair(
     public record Committed(int epoch, Stamp attempt, TraceCounts counts) implements State {}
 
     @Tag(3)
-    public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis) implements State {}
+    public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis)
+            implements State {}
 
     @Tag(4)
     public record Cancelled(String reason) implements State {}

@@ -38,7 +38,11 @@ final class RepairScheduler {
 
     private boolean proposing;
 
-    RepairScheduler(LogNodeContext node, MetadataState state, GroupReports groups, Supplier<Stamp> createStamp,
+    RepairScheduler(
+            LogNodeContext node,
+            MetadataState state,
+            GroupReports groups,
+            Supplier<Stamp> createStamp,
             BiConsumer<MetadataCommand, Consumer<CommandResult>> propose) {
         this.node = node;
         this.state = state;
@@ -104,19 +108,28 @@ final class RepairScheduler {
         List<ControlMessage.Leader> leaders = groups.getLeaders();
         int epoch = state.getEpoch();
         runs.keySet().retainAll(selected.stream().map(Repair::id).toList());
-        runs.values().removeIf(run -> !run.getSetup().leaders().equals(leaders)
-                || run.getSetup().epoch() != epoch + 1
-                || (run.getPhase() != ControlMessage.RunPhase.TRACE && (current == null || current.id() != run.getSetup().repairId())));
+        runs.values()
+                .removeIf(run -> !run.getSetup().leaders().equals(leaders)
+                        || run.getSetup().epoch() != epoch + 1
+                        || (run.getPhase() != ControlMessage.RunPhase.TRACE
+                                && (current == null
+                                        || current.id() != run.getSetup().repairId())));
         if (!groups.allMatch(report -> report.finish().epoch() == epoch)) {
             return;
         }
         for (Repair repair : selected) {
-            runs.computeIfAbsent(repair.id(), _ -> new RunControl(
-                    createStamp.get(),
-                    new ControlMessage.RunSetup(repair.id(), epoch + 1, repair.selector(),
-                            repair.createdMillis() - node.retentionMillis(), leaders),
-                    groups,
-                    node.getMonotonicMillis()));
+            runs.computeIfAbsent(
+                    repair.id(),
+                    _ -> new RunControl(
+                            createStamp.get(),
+                            new ControlMessage.RunSetup(
+                                    repair.id(),
+                                    epoch + 1,
+                                    repair.selector(),
+                                    repair.createdMillis() - node.retentionMillis(),
+                                    leaders),
+                            groups,
+                            node.getMonotonicMillis()));
         }
     }
 
@@ -139,24 +152,37 @@ final class RepairScheduler {
             }
             long durationMillis = node.clusterClock().getMillis() - repair.createdMillis();
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis)));
-        } else if (repair.state() instanceof Repair.Queued queued && counts.taintedRequests() > queued.maxTaintedRequests()) {
-            proposeCommand(new MetadataCommand.Suspend(repair.id(), "stopped before the commit: the closure has "
-                    + counts.taintedRequests() + " requests, and at most " + queued.maxTaintedRequests() + " were approved"));
+        } else if (repair.state() instanceof Repair.Queued queued
+                && counts.taintedRequests() > queued.maxTaintedRequests()) {
+            proposeCommand(new MetadataCommand.Suspend(
+                    repair.id(),
+                    "stopped before the commit: the closure has " + counts.taintedRequests() + " requests, and at most "
+                            + queued.maxTaintedRequests() + " were approved"));
             keepPlanTraced(repair.id());
         } else if (attempt != null) {
-            proposeCommand(new MetadataCommand.Commit(repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts)));
+            proposeCommand(new MetadataCommand.Commit(
+                    repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts)));
         }
     }
 
     private void finishRepair(Repair repair, Repair.Committed commit) {
         if (groups.allMatch(report -> report.finish().epoch() == commit.epoch()
                 && report.finish().activity().waitingFor().isEmpty())) {
-            List<FinishReport> reports = groups.streamReports().map(ControlMessage.GroupReport::finish).toList();
-            proposeCommand(new MetadataCommand.Finish(repair.id(), new Repair.Done(
-                    commit,
-                    reports.stream().mapToLong(FinishReport::changedFields).sum(),
-                    reports.stream().mapToLong(FinishReport::longestHoldMillis).max().orElse(0),
-                    node.clusterClock().getMillis())));
+            List<FinishReport> reports = groups.streamReports()
+                    .map(ControlMessage.GroupReport::finish)
+                    .toList();
+            proposeCommand(new MetadataCommand.Finish(
+                    repair.id(),
+                    new Repair.Done(
+                            commit,
+                            reports.stream()
+                                    .mapToLong(FinishReport::changedFields)
+                                    .sum(),
+                            reports.stream()
+                                    .mapToLong(FinishReport::longestHoldMillis)
+                                    .max()
+                                    .orElse(0),
+                            node.clusterClock().getMillis())));
         }
     }
 

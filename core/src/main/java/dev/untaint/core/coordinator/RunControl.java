@@ -74,12 +74,18 @@ final class RunControl {
     }
 
     String getRefusal() {
-        return streamReports().map(RunReport::refusal).filter(refusal -> !refusal.isEmpty()).findFirst().orElse("");
+        return streamReports()
+                .map(RunReport::refusal)
+                .filter(refusal -> !refusal.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     /** Returns the attempt if every group is prepared for it. */
     @Nullable Stamp findPreparedAttempt() {
-        return phase == RunPhase.PREPARE && groups.allMatch(report -> Objects.equals(attempt, report.prepared())) ? attempt : null;
+        return phase == RunPhase.PREPARE && groups.allMatch(report -> Objects.equals(attempt, report.prepared()))
+                ? attempt
+                : null;
     }
 
     /** Takes the next step that the reports allow. Only an {@code applying} run goes beyond tracing. */
@@ -123,8 +129,10 @@ final class RunControl {
     private boolean isRoundComplete() {
         List<RunReport> reports = streamReports().toList();
         return reports.size() == setup.leaders().size()
-                && reports.stream().allMatch(report -> report.settledRound() == round
-                        && Arrays.equals(report.batchCounts(), reports.getFirst().batchCounts()));
+                && reports.stream()
+                        .allMatch(report -> report.settledRound() == round
+                                && Arrays.equals(
+                                        report.batchCounts(), reports.getFirst().batchCounts()));
     }
 
     ControlMessage.RunDirective createDirective(int group) {
@@ -138,7 +146,12 @@ final class RunControl {
 
     /** Returns a number that changes with progress. Rounds that only lead to another abort are none. */
     long getProgress() {
-        return lastAbortCauses.isEmpty() ? round + streamReports().mapToLong(report -> report.activity().progress()).sum() : 0;
+        return lastAbortCauses.isEmpty()
+                ? round
+                        + streamReports()
+                                .mapToLong(report -> report.activity().progress())
+                                .sum()
+                : 0;
     }
 
     List<String> describeWaits() {
@@ -152,16 +165,25 @@ final class RunControl {
 
     private boolean isLagging(int group) {
         RunReport report = findReport(group);
-        boolean allSettled = streamReports().filter(other -> other.settledRound() == round).count() == setup.leaders().size();
+        boolean allSettled =
+                streamReports().filter(other -> other.settledRound() == round).count()
+                        == setup.leaders().size();
         return allSettled || report == null || report.settledRound() != round;
     }
 
     private @Nullable RunReport findReport(int group) {
         ControlMessage.GroupReport report = groups.findReport(group);
-        return report == null ? null : report.runs().stream().filter(run -> run.id().equals(id)).findFirst().orElse(null);
+        return report == null
+                ? null
+                : report.runs().stream()
+                        .filter(run -> run.id().equals(id))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private Stream<RunReport> streamReports() {
-        return groups.streamReports().flatMap(report -> report.runs().stream()).filter(run -> run.id().equals(id));
+        return groups.streamReports()
+                .flatMap(report -> report.runs().stream())
+                .filter(run -> run.id().equals(id));
     }
 }

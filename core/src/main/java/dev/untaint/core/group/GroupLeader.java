@@ -134,10 +134,16 @@ final class GroupLeader {
         ControlMessage.GroupReport report = participant.createReport();
         List<Object> decisiveState = new ArrayList<>();
         decisiveState.add(Objects.requireNonNullElse(report.prepared(), Stamp.ZERO));
-        decisiveState.add(report.finish().activity().waitingFor().isEmpty() ? report.finish().epoch() : 0);
+        decisiveState.add(
+                report.finish().activity().waitingFor().isEmpty()
+                        ? report.finish().epoch()
+                        : 0);
         for (ControlMessage.RunReport run : report.runs()) {
             if (run.settledRound() > 0) {
-                decisiveState.add(List.of(run.id(), run.settledRound(), Arrays.stream(run.batchCounts()).sum()));
+                decisiveState.add(List.of(
+                        run.id(),
+                        run.settledRound(),
+                        Arrays.stream(run.batchCounts()).sum()));
             }
         }
         if (decisiveState.equals(reportedState) && now - reportMillis < REPORT_MILLIS) {

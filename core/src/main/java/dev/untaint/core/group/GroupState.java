@@ -42,13 +42,21 @@ final class GroupState {
     }
 
     GroupSnapshot createSnapshot() {
-        return new GroupSnapshot(List.copyOf(streams.values()), List.copyOf(commits), List.copyOf(committed), prepared,
-                savedRunId, List.copyOf(savedMembers), expiredOffset, expiredBeforeMillis);
+        return new GroupSnapshot(
+                List.copyOf(streams.values()),
+                List.copyOf(commits),
+                List.copyOf(committed),
+                prepared,
+                savedRunId,
+                List.copyOf(savedMembers),
+                expiredOffset,
+                expiredBeforeMillis);
     }
 
     void apply(GroupCommand command) {
         switch (command) {
-            case GroupCommand.Open(int shardId, var owner) -> streams.put(shardId, getStream(shardId).withOwner(owner));
+            case GroupCommand.Open(int shardId, var owner) ->
+                streams.put(shardId, getStream(shardId).withOwner(owner));
             case AppendRecords append -> applyAppend(append);
             case GroupCommand.Close(int shardId, long writerEpoch) -> {
                 if (getStream(shardId).writerEpoch() == writerEpoch) {
@@ -99,7 +107,8 @@ final class GroupState {
         if (decision.committed()) {
             Closure closure = prepared.closure();
             committed.add(prepared);
-            commits.add(new StreamMessage.Commit(closure.epoch(), closure.repairId(), closure.selector().toMillis()));
+            commits.add(new StreamMessage.Commit(
+                    closure.epoch(), closure.repairId(), closure.selector().toMillis()));
             selectSavedRun(Stamp.ZERO);
         }
         prepared = null;
@@ -139,7 +148,10 @@ final class GroupState {
 
     /** Returns the retained closures of the repairs before {@code epoch}, in epoch order. */
     List<Closure> getClosuresBefore(int epoch) {
-        return committed.stream().map(PreparedRepair::closure).filter(closure -> closure.epoch() < epoch).toList();
+        return committed.stream()
+                .map(PreparedRepair::closure)
+                .filter(closure -> closure.epoch() < epoch)
+                .toList();
     }
 
     List<Closure> getClosures() {
@@ -157,7 +169,8 @@ final class GroupState {
         }
         PreparedRepair last = committed.getLast();
         boolean unfinished = last.shardsWithWork().stream()
-                .anyMatch(shardId -> getStream(shardId).summary().finishedEpoch() < last.closure().epoch());
+                .anyMatch(shardId -> getStream(shardId).summary().finishedEpoch()
+                        < last.closure().epoch());
         return unfinished ? last : null;
     }
 

@@ -46,22 +46,24 @@ final class GroupTerm {
 
     /** Reads the history on another thread. The callbacks run only if the term still lasts. */
     <T> void submitRead(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
-        node.environment().background().submit(
-                task,
-                result -> {
-                    if (!loop.isStopped()) {
-                        onSuccess.accept(result);
-                    }
-                },
-                error -> {
-                    if (loop.isStopped()) {
-                        return;
-                    }
-                    if (error instanceof CorruptHistoryException) {
-                        log.reportCorruption(error.toString());
-                    } else {
-                        onFailure.accept(error);
-                    }
-                });
+        node.environment()
+                .background()
+                .submit(
+                        task,
+                        result -> {
+                            if (!loop.isStopped()) {
+                                onSuccess.accept(result);
+                            }
+                        },
+                        error -> {
+                            if (loop.isStopped()) {
+                                return;
+                            }
+                            if (error instanceof CorruptHistoryException) {
+                                log.reportCorruption(error.toString());
+                            } else {
+                                onFailure.accept(error);
+                            }
+                        });
     }
 }

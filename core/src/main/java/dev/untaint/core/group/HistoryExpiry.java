@@ -39,7 +39,8 @@ final class HistoryExpiry {
         }
         GroupState state = term.state;
         List<Closure> closures = state.getClosures();
-        long offset = Closure.findCleanOffset(closures, state.getHistory().findFirstOffset(directive.expireBeforeMillis()));
+        long offset =
+                Closure.findCleanOffset(closures, state.getHistory().findFirstOffset(directive.expireBeforeMillis()));
         if (offset > state.getExpiredOffset()
                 || closures.stream().anyMatch(closure -> state.isObsolete(closure, directive.obsoleteEpoch()))) {
             long beforeMillis = offset > 0 ? directive.expireBeforeMillis() : 0;

@@ -108,9 +108,11 @@ public final class LogGroup implements ReplicatedStateMachine {
 
     /** Returns the closure of a committed repair, or what a run has found so far, or null. */
     public @Nullable Closure findClosure(long repairId) {
-        Stream<Closure> traced = leader == null ? Stream.of() : leader.getRuns().stream()
-                .filter(run -> run.getRepairId() == repairId)
-                .map(run -> run.createClosure(run.getMembers()));
+        Stream<Closure> traced = leader == null
+                ? Stream.of()
+                : leader.getRuns().stream()
+                        .filter(run -> run.getRepairId() == repairId)
+                        .map(run -> run.createClosure(run.getMembers()));
         return Stream.concat(state.getClosures().stream().filter(closure -> closure.repairId() == repairId), traced)
                 .findFirst()
                 .orElse(null);

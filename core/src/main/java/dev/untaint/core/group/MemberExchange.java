@@ -71,7 +71,10 @@ final class MemberExchange {
     }
 
     private void sendBatches(int group) {
-        windows[group].sendItems(found.size(), term.node.getMonotonicMillis(), index -> term.node.send(
-                leaders.get(group).nodeId(), new ControlMessage.Members(runId, index, found.get((int) index))));
+        windows[group].sendItems(
+                found.size(),
+                term.node.getMonotonicMillis(),
+                index -> term.node.send(
+                        leaders.get(group).nodeId(), new ControlMessage.Members(runId, index, found.get((int) index))));
     }
 }

@@ -69,26 +69,34 @@ final class RepairParticipant {
             } else if (setup != null
                     && setup.leaders().get(term.node.getGroup()).term() == term.number
                     && setup.epoch() == term.state.getEpoch() + 1) {
-                runs.put(runDirective.id(),
-                        new TraceRun(term, runDirective, setup, expiry.getCoveredFromMillis(setup.retainedFromMillis())));
+                runs.put(
+                        runDirective.id(),
+                        new TraceRun(
+                                term, runDirective, setup, expiry.getCoveredFromMillis(setup.retainedFromMillis())));
             }
         }
         return true;
     }
 
     void reconcile() {
-        TraceRun staging = runs.values().stream().filter(TraceRun::isStaging).findFirst().orElse(null);
+        TraceRun staging =
+                runs.values().stream().filter(TraceRun::isStaging).findFirst().orElse(null);
         proposeTransition(staging);
         PreparedRepair undecided = preparing != null ? preparing : term.state.getPrepared();
         PreparedRepair fixed = undecided != null ? undecided : term.state.findUnfinished();
-        Stamp fence = undecided != null ? undecided.attempt() : staging != null ? staging.getDirective().attempt() : null;
+        Stamp fence = undecided != null
+                ? undecided.attempt()
+                : staging != null ? staging.getDirective().attempt() : null;
         ControlMessage.Decision commit = directive.commit();
         active = staging != null || fixed != null || (commit != null && !commit.done());
 
         selectFeedDriver(fixed, staging);
         int feedEpoch = feedDriver == null ? 0 : feedDriver.getEpoch();
         for (ShardSession session : sessions) {
-            session.updateFeed(feedEpoch, feedDriver != null && (fixed == null || fixed.shardsWithWork().contains(session.getId())));
+            session.updateFeed(
+                    feedEpoch,
+                    feedDriver != null
+                            && (fixed == null || fixed.shardsWithWork().contains(session.getId())));
             if (active) {
                 session.closeIfUnresponsive(fence);
             }
@@ -122,7 +130,8 @@ final class RepairParticipant {
                 propose(new GroupCommand.Decide(attempt, committed));
             }
         } else if (staging != null && staging.getDirective().phase() == ControlMessage.RunPhase.PREPARE) {
-            GroupCommand.Prepare prepare = staging.createPrepare(Objects.requireNonNull(staging.getDirective().attempt()));
+            GroupCommand.Prepare prepare = staging.createPrepare(
+                    Objects.requireNonNull(staging.getDirective().attempt()));
             preparing = prepare.repair();
             propose(prepare);
         } else if (!savedRunId.equals(Stamp.ZERO) && !runs.containsKey(savedRunId)) {
@@ -143,7 +152,9 @@ final class RepairParticipant {
     }
 
     private void selectFeedDriver(@Nullable PreparedRepair fixed, @Nullable TraceRun staging) {
-        Stamp runId = fixed != null ? fixed.runId() : staging != null ? staging.getDirective().id() : Stamp.ZERO;
+        Stamp runId = fixed != null
+                ? fixed.runId()
+                : staging != null ? staging.getDirective().id() : Stamp.ZERO;
         if (!runId.equals(feedRunId)) {
             feedRunId = runId;
             feedDriver = fixed != null
@@ -187,12 +198,17 @@ final class RepairParticipant {
                 longestHoldMillis = Math.max(longestHoldMillis, summary.longestHoldMillis());
             }
             boolean hasWork = unfinished != null && unfinished.shardsWithWork().contains(session.getId());
-            if (summary.finishedEpoch() < epoch && (hasWork || !session.getStream().isOffline())) {
+            if (summary.finishedEpoch() < epoch
+                    && (hasWork || !session.getStream().isOffline())) {
                 waitingFor.add(session.describe());
             }
             progress += session.getProgress();
         }
         return new ControlMessage.FinishReport(
-                epoch, minFinishedEpoch, changedFields, longestHoldMillis, new ControlMessage.Activity(progress, waitingFor));
+                epoch,
+                minFinishedEpoch,
+                changedFields,
+                longestHoldMillis,
+                new ControlMessage.Activity(progress, waitingFor));
     }
 }

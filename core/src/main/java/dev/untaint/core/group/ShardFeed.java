@@ -65,14 +65,19 @@ final class ShardFeed {
             adopted = true;
             long before = window.getAcknowledgedCount();
             window.acknowledge(Math.min(status.feedChunkCount(), getChunkCount()), term.node.getMonotonicMillis());
-            unacknowledged.subList(0, (int) (window.getAcknowledgedCount() - before)).clear();
+            unacknowledged
+                    .subList(0, (int) (window.getAcknowledgedCount() - before))
+                    .clear();
         }
     }
 
     void sendChunks() {
         if (adopted) {
-            window.sendItems(getChunkCount(), term.node.getMonotonicMillis(), index -> term.node.send(shardId,
-                    new StreamMessage.FeedChunk(id, index, unacknowledged.get((int) (index - window.getAcknowledgedCount())))));
+            window.sendItems(
+                    getChunkCount(),
+                    term.node.getMonotonicMillis(),
+                    index -> term.node.send(shardId, new StreamMessage.FeedChunk(id, index, unacknowledged.get((int)
+                            (index - window.getAcknowledgedCount())))));
         }
     }
 }

@@ -94,8 +94,10 @@ final class ShardSession {
         }
         long now = term.node.getMonotonicMillis();
         int epoch = term.state.getEpoch();
-        StreamMessage.Feed feedState = feed == null ? null : new StreamMessage.Feed(
-                feed.getId(), feedEpoch, feedEpoch <= epoch && feed.isComplete() ? feed.getChunkCount() : -1);
+        StreamMessage.Feed feedState = feed == null
+                ? null
+                : new StreamMessage.Feed(
+                        feed.getId(), feedEpoch, feedEpoch <= epoch && feed.isComplete() ? feed.getChunkCount() : -1);
         boolean fenceChanged = directive == null || !Objects.equals(fence, directive.fence());
         if (fenceChanged) {
             fenceMillis = now;
@@ -106,8 +108,13 @@ final class ShardSession {
                 || directive.epoch() != epoch
                 || !Objects.equals(feedState, directive.feed())
                 || now - directiveMillis >= (repairActive || lagging ? ACTIVE_RESEND_MILLIS : IDLE_RESEND_MILLIS)) {
-            directive = new ShardDirective(term.createStamp(), writerEpoch, epoch,
-                    term.state.getCommitsAfter(state.summary().finishedEpoch()), fence, feedState);
+            directive = new ShardDirective(
+                    term.createStamp(),
+                    writerEpoch,
+                    epoch,
+                    term.state.getCommitsAfter(state.summary().finishedEpoch()),
+                    fence,
+                    feedState);
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }
@@ -136,13 +143,18 @@ final class ShardSession {
     /** Returns whether the history holds every command step that the stream can have before {@code fence} ends. */
     boolean isFenced(Stamp fence) {
         return stream.isOffline()
-                || (status != null && hasAcknowledged(fence) && stream.getState().endPosition() >= status.fencePosition());
+                || (status != null
+                        && hasAcknowledged(fence)
+                        && stream.getState().endPosition() >= status.fencePosition());
     }
 
     /** Returns whether the shard has its whole feed, and was alive at {@code aliveSinceMillis} or later. */
     boolean isStaged(long aliveSinceMillis) {
         return stream.isOffline()
-                || (feed != null && feed.isDelivered() && getProblem().isEmpty() && stream.getHeardMillis() >= aliveSinceMillis);
+                || (feed != null
+                        && feed.isDelivered()
+                        && getProblem().isEmpty()
+                        && stream.getHeardMillis() >= aliveSinceMillis);
     }
 
     long getProgress() {

@@ -1,12 +1,12 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.record.RecordView;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.History;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
 
@@ -81,7 +81,8 @@ final class StreamSession {
     void close() {
         StreamState stream = getState();
         if (stream.open() && !changingOwner) {
-            changeOwner(new GroupCommand.Close(shard.id(), stream.writerEpoch()),
+            changeOwner(
+                    new GroupCommand.Close(shard.id(), stream.writerEpoch()),
                     () -> term.node.send(shard.id(), new StreamMessage.StreamClosed(stream.writerEpoch())));
         }
     }
@@ -97,8 +98,16 @@ final class StreamSession {
 
     private void sendOpened() {
         StreamState stream = getState();
-        term.node.send(shard.id(), new StreamMessage.StreamOpened(term.number, stream.processId(), stream.openSequence(),
-                stream.writerEpoch(), stream.endPosition(), stream.idLimitMillis(), term.node.clusterClock().getMillis()));
+        term.node.send(
+                shard.id(),
+                new StreamMessage.StreamOpened(
+                        term.number,
+                        stream.processId(),
+                        stream.openSequence(),
+                        stream.writerEpoch(),
+                        stream.endPosition(),
+                        stream.idLimitMillis(),
+                        term.node.clusterClock().getMillis()));
     }
 
     void onAppend(Append append) {
@@ -115,13 +124,16 @@ final class StreamSession {
             RecordView.validateRecords(append.records(), append.recordCount());
             proposedSequence++;
             heardMillis = term.node.getMonotonicMillis();
-            term.propose(new GroupCommand.AppendRecords(shard.id(), term.node.clusterClock().getMillis(), append), () -> {
-                if (getState().sequence() != append.sequence()) {
-                    close(); // The positions have a gap, so the shard must recover from the log.
-                }
-                scheduleAck();
-                onAppended.run();
-            });
+            term.propose(
+                    new GroupCommand.AppendRecords(
+                            shard.id(), term.node.clusterClock().getMillis(), append),
+                    () -> {
+                        if (getState().sequence() != append.sequence()) {
+                            close(); // The positions have a gap, so the shard must recover from the log.
+                        }
+                        scheduleAck();
+                        onAppended.run();
+                    });
         }
     }
 
@@ -134,8 +146,13 @@ final class StreamSession {
         term.node.environment().clock().schedule(0, () -> {
             ackScheduled = false;
             StreamState stream = getState();
-            term.node.send(shard.id(), new StreamMessage.AppendAck(
-                    term.number, stream.writerEpoch(), stream.sequence(), term.node.clusterClock().getMillis()));
+            term.node.send(
+                    shard.id(),
+                    new StreamMessage.AppendAck(
+                            term.number,
+                            stream.writerEpoch(),
+                            stream.sequence(),
+                            term.node.clusterClock().getMillis()));
         });
     }
 
@@ -164,8 +181,10 @@ final class StreamSession {
         }
         List<Closure> closures = term.state.getClosuresBefore(lookup.epoch() + 1);
         long[] undoneIds = lookup.items().stream()
-                .filter(item -> closures.stream().anyMatch(closure -> closure.epoch() > item.epoch()
-                        && (closure.selector().matches(item.request()) || closure.contains(item.request().id()))))
+                .filter(item -> closures.stream()
+                        .anyMatch(closure -> closure.epoch() > item.epoch()
+                                && (closure.selector().matches(item.request())
+                                        || closure.contains(item.request().id()))))
                 .mapToLong(item -> item.request().id())
                 .toArray();
         term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds));

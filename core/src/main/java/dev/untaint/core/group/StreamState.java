@@ -29,21 +29,49 @@ public record StreamState(
     }
 
     StreamState withOwner(StreamMessage.OpenStream owner) {
-        return new StreamState(shardId, owner.processId(), owner.openSequence(), writerEpoch + 1, true, false, 0,
-                endPosition, idLimitMillis, crashCount + (released ? 0 : 1), summary);
+        return new StreamState(
+                shardId,
+                owner.processId(),
+                owner.openSequence(),
+                writerEpoch + 1,
+                true,
+                false,
+                0,
+                endPosition,
+                idLimitMillis,
+                crashCount + (released ? 0 : 1),
+                summary);
     }
 
     StreamState withAppend(StreamMessage.Append append) {
         boolean release = append.release();
-        return new StreamState(shardId, processId, openSequence, writerEpoch, !release, release, append.sequence(),
+        return new StreamState(
+                shardId,
+                processId,
+                openSequence,
+                writerEpoch,
+                !release,
+                release,
+                append.sequence(),
                 endPosition + append.recordCount(),
                 release ? append.idLimitMillis() : Math.max(idLimitMillis, append.idLimitMillis()),
-                crashCount, Objects.requireNonNullElse(append.summary(), summary));
+                crashCount,
+                Objects.requireNonNullElse(append.summary(), summary));
     }
 
     StreamState withClose() {
-        return new StreamState(shardId, processId, openSequence, writerEpoch, false, released, sequence, endPosition,
-                idLimitMillis, crashCount, summary);
+        return new StreamState(
+                shardId,
+                processId,
+                openSequence,
+                writerEpoch,
+                false,
+                released,
+                sequence,
+                endPosition,
+                idLimitMillis,
+                crashCount,
+                summary);
     }
 
     boolean accepts(StreamMessage.Append append) {

@@ -43,8 +43,13 @@ final class TraceRun {
         this.setup = setup;
         this.directive = directive;
         exchange = new MemberExchange(term, directive.id(), setup.leaders());
-        var job = new TraceJob(setup.selector(), setup.epoch(), term.state.getClosures(), coveredFromMillis,
-                term.node.maxClosureSize(), false);
+        var job = new TraceJob(
+                setup.selector(),
+                setup.epoch(),
+                term.state.getClosures(),
+                coveredFromMillis,
+                term.node.maxClosureSize(),
+                false);
         driver = new TracerDriver(term, job, output -> {
             members.addAll(output.added());
             exchange.addFound(output.found());
@@ -101,17 +106,26 @@ final class TraceRun {
         int size = 0;
         do {
             size += members.get(savedBatchCount++).size();
-        } while (savedBatchCount < members.size() && size + members.get(savedBatchCount).size() <= MemberBatch.MAX_SIZE);
+        } while (savedBatchCount < members.size()
+                && size + members.get(savedBatchCount).size() <= MemberBatch.MAX_SIZE);
         savesInFlight++;
-        term.propose(new GroupCommand.SaveMembers(directive.id(), MemberBatch.merge(members.subList(first, savedBatchCount))), () -> {
-            savesInFlight--;
-            term.loop.requestRun();
-        });
+        term.propose(
+                new GroupCommand.SaveMembers(
+                        directive.id(), MemberBatch.merge(members.subList(first, savedBatchCount))),
+                () -> {
+                    savesInFlight--;
+                    term.loop.requestRun();
+                });
     }
 
     Closure createClosure(List<MemberBatch> batches) {
-        return new Closure(setup.repairId(), setup.epoch(), setup.selector(), List.copyOf(batches),
-                Math.min(driver.getOutput().firstOffset(), driver.getEndOffset()), driver.getEndOffset());
+        return new Closure(
+                setup.repairId(),
+                setup.epoch(),
+                setup.selector(),
+                List.copyOf(batches),
+                Math.min(driver.getOutput().firstOffset(), driver.getEndOffset()),
+                driver.getEndOffset());
     }
 
     List<MemberBatch> getMembers() {
@@ -123,8 +137,11 @@ final class TraceRun {
         if (startedRound != directive.round() || savedBatchCount != members.size()) {
             throw new IllegalStateException("run " + directive.id() + " has not settled round " + directive.round());
         }
-        return new GroupCommand.Prepare(
-                new PreparedRepair(directive.id(), attempt, createClosure(List.of()), driver.getOutput().shardsWithWork()));
+        return new GroupCommand.Prepare(new PreparedRepair(
+                directive.id(),
+                attempt,
+                createClosure(List.of()),
+                driver.getOutput().shardsWithWork()));
     }
 
     ControlMessage.RunReport createReport(Collection<ShardSession> sessions) {
@@ -141,8 +158,16 @@ final class TraceRun {
                 }
             }
         }
-        boolean settled = started && driver.isIdle() && waitingFor.isEmpty() && (!isStaging() || savedBatchCount == members.size());
-        return new ControlMessage.RunReport(directive.id(), settled ? startedRound : 0, exchange.getBatchCounts(),
-                driver.getOutput().counts(), driver.getRefusal(), new ControlMessage.Activity(progress, waitingFor));
+        boolean settled = started
+                && driver.isIdle()
+                && waitingFor.isEmpty()
+                && (!isStaging() || savedBatchCount == members.size());
+        return new ControlMessage.RunReport(
+                directive.id(),
+                settled ? startedRound : 0,
+                exchange.getBatchCounts(),
+                driver.getOutput().counts(),
+                driver.getRefusal(),
+                new ControlMessage.Activity(progress, waitingFor));
     }
 }

@@ -22,8 +22,8 @@ import java.util.function.Consumer;
  * methods run on the owner thread. Nothing here is durable.
  */
 final class TracerDriver {
-    private static final TraceOutput NO_OUTPUT =
-            new TraceOutput(List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "");
+    private static final TraceOutput NO_OUTPUT = new TraceOutput(
+            List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "");
 
     private final GroupTerm term;
     private final Tracer tracer;
@@ -41,13 +41,22 @@ final class TracerDriver {
         this.term = term;
         this.epoch = job.epoch();
         this.onOutput = onOutput;
-        tracer = new Tracer(job, term.state.getHistory(), term.node.topology().get(), term.node.environment().background());
+        tracer = new Tracer(
+                job,
+                term.state.getHistory(),
+                term.node.topology().get(),
+                term.node.environment().background());
     }
 
     /** Creates a tracer that computes the compensations of {@code closure} again. */
     static TracerDriver createFrozen(GroupTerm term, Closure closure) {
         var job = new TraceJob(
-                closure.selector(), closure.epoch(), term.state.getClosuresBefore(closure.epoch()), 0, Long.MAX_VALUE, true);
+                closure.selector(),
+                closure.epoch(),
+                term.state.getClosuresBefore(closure.epoch()),
+                0,
+                Long.MAX_VALUE,
+                true);
         TracerDriver driver = new TracerDriver(term, job, _ -> {});
         closure.batches().forEach(driver::addMembers);
         driver.setEndOffset(closure.endOffset());
@@ -117,7 +126,8 @@ final class TracerDriver {
         if (ready.isEmpty() && (!tracing || (closureFinal && feeds.isEmpty()))) {
             return;
         }
-        long repairEndOffset = term.state.getEpoch() >= epoch ? term.state.getHistory().getEndOffset() : 0;
+        long repairEndOffset =
+                term.state.getEpoch() >= epoch ? term.state.getHistory().getEndOffset() : 0;
         TraceInput input = new TraceInput(endOffset, repairEndOffset, pendingMembers, restarted, ready);
         pendingMembers = new ArrayList<>();
         running = true;
@@ -133,7 +143,9 @@ final class TracerDriver {
         callCount++;
         tracedOffset = input.endOffset();
         output = result;
-        result.chunks().forEach(chunk -> Objects.requireNonNull(feeds.get(chunk.shardId())).addChunk(chunk.items()));
+        result.chunks()
+                .forEach(chunk ->
+                        Objects.requireNonNull(feeds.get(chunk.shardId())).addChunk(chunk.items()));
         IntSet unsent = new IntOpenHashSet(result.unsentFeeds());
         feeds.forEach((shardId, feed) -> feed.setComplete(result.idle() && !unsent.contains(shardId.intValue())));
         onOutput.accept(result);

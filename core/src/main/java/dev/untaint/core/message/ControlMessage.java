@@ -23,7 +23,8 @@ public sealed interface ControlMessage extends Message {
      * @param obsoleteEpoch no command that is older than this epoch can still arrive anywhere
      */
     @Tag(33)
-    record GroupDirective(Stamp stamp, @Nullable Decision commit, List<RunDirective> runs, long expireBeforeMillis, int obsoleteEpoch)
+    record GroupDirective(
+            Stamp stamp, @Nullable Decision commit, List<RunDirective> runs, long expireBeforeMillis, int obsoleteEpoch)
             implements ControlMessage {}
 
     /** {@code done} is false while the coordinator waits for the shards. */
@@ -36,7 +37,12 @@ public sealed interface ControlMessage extends Message {
      * @param round each round traces the history that is durable when it starts
      * @param attempt present if this round is fenced
      */
-    record RunDirective(Stamp id, @Nullable RunSetup setup, long round, RunPhase phase, @Nullable Stamp attempt) {}
+    record RunDirective(
+            Stamp id,
+            @Nullable RunSetup setup,
+            long round,
+            RunPhase phase,
+            @Nullable Stamp attempt) {}
 
     /**
      * A run belongs to one leader of each group, and ends when any of them changes.
@@ -62,10 +68,7 @@ public sealed interface ControlMessage extends Message {
      */
     @Tag(34)
     record GroupReport(
-            Stamp stamp,
-            List<RunReport> runs,
-            @Nullable Stamp prepared,
-            FinishReport finish)
+            Stamp stamp, List<RunReport> runs, @Nullable Stamp prepared, FinishReport finish)
             implements ControlMessage {}
 
     /**
@@ -75,14 +78,16 @@ public sealed interface ControlMessage extends Message {
      * @param batchCounts for each group, how many of its member batches this group has traced or, for itself, found
      * @param refusal why the repair is impossible; else empty
      */
-    record RunReport(Stamp id, long settledRound, long[] batchCounts, TraceCounts counts, String refusal, Activity activity) {}
+    record RunReport(
+            Stamp id, long settledRound, long[] batchCounts, TraceCounts counts, String refusal, Activity activity) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.
      *
      * @param minFinishedEpoch the last epoch that all of the group's shards have finished
      */
-    record FinishReport(int epoch, int minFinishedEpoch, long changedFields, long longestHoldMillis, Activity activity) {}
+    record FinishReport(
+            int epoch, int minFinishedEpoch, long changedFields, long longestHoldMillis, Activity activity) {}
 
     /** {@code progress} changes whenever work gets done. {@code waitingFor} names what the rest depends on. */
     record Activity(long progress, List<String> waitingFor) {}

@@ -95,8 +95,12 @@ public sealed interface StreamMessage extends Message {
      */
     @Tag(8)
     record ShardDirective(
-            Stamp stamp, long writerEpoch, int epoch, List<Commit> commits, @Nullable Stamp fence, @Nullable Feed feed)
-            implements FromGroup {}
+            Stamp stamp,
+            long writerEpoch,
+            int epoch,
+            List<Commit> commits,
+            @Nullable Stamp fence,
+            @Nullable Feed feed) implements FromGroup {}
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
     record Commit(int epoch, long repairId, long selectorEndMillis) {}

@@ -9,6 +9,11 @@ package dev.untaint.core.message;
  * @param longestHoldMillis the longest time that a fence for {@code epoch} held a call
  */
 public record StreamSummary(
-        long pendingSends, long pendingEffects, int epoch, int finishedEpoch, long changedFields, long longestHoldMillis) {
+        long pendingSends,
+        long pendingEffects,
+        int epoch,
+        int finishedEpoch,
+        long changedFields,
+        long longestHoldMillis) {
     public static final StreamSummary EMPTY = new StreamSummary(0, 0, 0, 0, 0, 0);
 }

@@ -9,7 +9,8 @@ import java.util.List;
  * @param firstOffset at most the offset of the first write of a member in this group's history
  * @param endOffset the end of the history that was traced. No step between this and the activation exists.
  */
-public record Closure(long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
+public record Closure(
+        long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
 
     /** Searches every batch, so bulk users build a hash set instead. */
     public boolean contains(long requestId) {

@@ -21,7 +21,14 @@ class CodecsTest {
     record Circle(long radius) implements Shape {}
 
     @Tag(9)
-    record Drawing(int count, boolean visible, String title, Color color, long @Nullable [] ids, @Nullable Circle frame, List<Circle> circles)
+    record Drawing(
+            int count,
+            boolean visible,
+            String title,
+            Color color,
+            long @Nullable [] ids,
+            @Nullable Circle frame,
+            List<Circle> circles)
             implements Shape {}
 
     private static final Codec<Shape> CODEC = Codecs.get(Shape.class);
@@ -35,9 +42,17 @@ class CodecsTest {
 
     @Test
     void decodesExtremeValues() {
-        var extreme = new Drawing(Integer.MIN_VALUE, false, "", Color.RED, new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0},
-                new Circle(Long.MIN_VALUE), List.of());
-        assertThat(CODEC.decode(CODEC.encode(extreme))).usingRecursiveComparison().isEqualTo(extreme);
+        var extreme = new Drawing(
+                Integer.MIN_VALUE,
+                false,
+                "",
+                Color.RED,
+                new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0},
+                new Circle(Long.MIN_VALUE),
+                List.of());
+        assertThat(CODEC.decode(CODEC.encode(extreme)))
+                .usingRecursiveComparison()
+                .isEqualTo(extreme);
     }
 
     @Test

@@ -31,7 +31,8 @@ class MetadataStateTest {
         assertThat(state.apply(new MetadataCommand.Cancel(1, "mistake"))).isEqualTo(new Accepted(1));
         assertThat(commitRepair(1)).isEqualTo(new Conflict("repair 1 is cancelled"));
         assertThat(commitRepair(2)).isEqualTo(new Accepted(2));
-        assertThat(state.apply(new MetadataCommand.Cancel(2, "late"))).isEqualTo(new Conflict("repair 2 has committed"));
+        assertThat(state.apply(new MetadataCommand.Cancel(2, "late")))
+                .isEqualTo(new Conflict("repair 2 has committed"));
         assertThat(state.getEpoch()).isEqualTo(1);
     }
 

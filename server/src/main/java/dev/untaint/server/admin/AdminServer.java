@@ -71,7 +71,8 @@ public final class AdminServer implements AutoCloseable {
         String header = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
         if (!MessageDigest.isEqual(header.getBytes(StandardCharsets.UTF_8), authorization)) {
             context.header(Header.WWW_AUTHENTICATE, "Bearer");
-            throw new ApiException(HttpStatus.UNAUTHORIZED, "unauthorized", "the call needs the header Authorization: Bearer TOKEN");
+            throw new ApiException(
+                    HttpStatus.UNAUTHORIZED, "unauthorized", "the call needs the header Authorization: Bearer TOKEN");
         }
     }
 
@@ -87,7 +88,9 @@ public final class AdminServer implements AutoCloseable {
         ApiException error = toApiException(failure, context);
         if (!context.res().isCommitted()) {
             context.res().resetBuffer();
-            Json.respond(context.status(error.getStatus()), Map.of("error", error.getCode(), "message", String.valueOf(error.getMessage())));
+            Json.respond(
+                    context.status(error.getStatus()),
+                    Map.of("error", error.getCode(), "message", String.valueOf(error.getMessage())));
             return;
         }
         try {
@@ -100,14 +103,19 @@ public final class AdminServer implements AutoCloseable {
     private static ApiException toApiException(Exception failure, Context context) {
         return switch (failure) {
             case ApiException error -> error;
-            case HttpResponseException error when error.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode() ->
+            case HttpResponseException error
+            when error.getStatus() == HttpStatus.CONTENT_TOO_LARGE.getCode() ->
                 ApiException.createInvalid("the body exceeds the limit of " + MAX_BODY_BYTES + " bytes");
             case HttpResponseException error ->
-                new ApiException(HttpStatus.forStatus(error.getStatus()), "invalid_request", String.valueOf(error.getMessage()));
-            case IOException _, JacksonIOException _ -> ApiException.createUnavailable("a connection failed: " + failure);
-            case UnrecognizedPropertyException error -> ApiException.createInvalid(
-                    "unknown member " + error.getPropertyName() + "; expected one of " + error.getKnownPropertyIds());
-            case JacksonException error -> ApiException.createInvalid("malformed JSON body: " + error.getOriginalMessage());
+                new ApiException(
+                        HttpStatus.forStatus(error.getStatus()), "invalid_request", String.valueOf(error.getMessage()));
+            case IOException _, JacksonIOException _ ->
+                ApiException.createUnavailable("a connection failed: " + failure);
+            case UnrecognizedPropertyException error ->
+                ApiException.createInvalid("unknown member " + error.getPropertyName() + "; expected one of "
+                        + error.getKnownPropertyIds());
+            case JacksonException error ->
+                ApiException.createInvalid("malformed JSON body: " + error.getOriginalMessage());
             default -> {
                 LOG.error("{} {} failed", context.method(), context.path(), failure);
                 yield new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "internal_error", failure.toString());

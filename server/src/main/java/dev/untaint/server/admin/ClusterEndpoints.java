@@ -19,10 +19,16 @@ import java.util.stream.IntStream;
 
 /** The calls about the whole cluster: its status and its history. */
 final class ClusterEndpoints {
-    private record GroupStatus(String leader, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
+    private record GroupStatus(
+            String leader, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
 
     private record ClusterStatus(
-            String coordinator, List<String> logLeaders, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
+            String coordinator,
+            List<String> logLeaders,
+            long pendingSends,
+            long pendingEffects,
+            long historyBytes,
+            List<String> downShards) {}
 
     private record CoordinatorName(String coordinator) {}
 
@@ -39,23 +45,48 @@ final class ClusterEndpoints {
     }
 
     void register(RoutesConfig routes) {
-        routes.get("/v1/status", routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus));
-        routes.get("/v1/coordinator", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT,
-                context -> Json.respond(context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
+        routes.get(
+                "/v1/status",
+                routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus));
+        routes.get(
+                "/v1/coordinator",
+                routing.onCoordinator(
+                        LeaderClient.SHORT_TIMEOUT,
+                        context -> Json.respond(
+                                context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
         routes.get("/v1/history", routing.asGroupList(_ -> prepareHistory()));
-        routes.get("/v1/counters", context -> Json.respond(context,
-                Map.of("cpu_nanos", ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos())));
+        routes.get(
+                "/v1/counters",
+                context -> Json.respond(
+                        context,
+                        Map.of(
+                                "cpu_nanos",
+                                ProcessHandle.current()
+                                        .info()
+                                        .totalCpuDuration()
+                                        .orElseThrow()
+                                        .toNanos())));
     }
 
     private void getGroupStatus(Context context) {
         Topology topology = replicas.getContext().topology().get();
         List<StreamState> streams = local.readGroup(LogGroup::getStreams);
-        Json.respond(context, new GroupStatus(
-                replicas.getNodeName(),
-                streams.stream().mapToLong(stream -> stream.summary().pendingSends()).sum(),
-                streams.stream().mapToLong(stream -> stream.summary().pendingEffects()).sum(),
-                replicas.getHistoryBytes(),
-                streams.stream().filter(stream -> !stream.open()).map(stream -> topology.getShard(stream.shardId()).getName()).toList()));
+        Json.respond(
+                context,
+                new GroupStatus(
+                        replicas.getNodeName(),
+                        streams.stream()
+                                .mapToLong(stream -> stream.summary().pendingSends())
+                                .sum(),
+                        streams.stream()
+                                .mapToLong(stream -> stream.summary().pendingEffects())
+                                .sum(),
+                        replicas.getHistoryBytes(),
+                        streams.stream()
+                                .filter(stream -> !stream.open())
+                                .map(stream ->
+                                        topology.getShard(stream.shardId()).getName())
+                                .toList()));
     }
 
     private void getClusterStatus(Context context) throws Exception {
@@ -64,14 +95,21 @@ final class ClusterEndpoints {
             // A child request may have sent another in a group that had answered, and ended before its own answered.
             groups = collectGroupStatuses(context);
         }
-        try (InputStream body = leaders.get(context, LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
-            Json.respond(context, new ClusterStatus(
-                    Json.MAPPER.readValue(body, CoordinatorName.class).coordinator,
-                    groups.stream().map(GroupStatus::leader).toList(),
-                    groups.stream().mapToLong(GroupStatus::pendingSends).sum(),
-                    groups.stream().mapToLong(GroupStatus::pendingEffects).sum(),
-                    groups.stream().mapToLong(GroupStatus::historyBytes).sum(),
-                    groups.stream().flatMap(group -> group.downShards.stream()).toList()));
+        try (InputStream body =
+                leaders.get(context, LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
+            Json.respond(
+                    context,
+                    new ClusterStatus(
+                            Json.MAPPER.readValue(body, CoordinatorName.class).coordinator,
+                            groups.stream().map(GroupStatus::leader).toList(),
+                            groups.stream().mapToLong(GroupStatus::pendingSends).sum(),
+                            groups.stream()
+                                    .mapToLong(GroupStatus::pendingEffects)
+                                    .sum(),
+                            groups.stream().mapToLong(GroupStatus::historyBytes).sum(),
+                            groups.stream()
+                                    .flatMap(group -> group.downShards.stream())
+                                    .toList()));
         }
     }
 
@@ -87,7 +125,8 @@ final class ClusterEndpoints {
             List<GroupStatus> statuses = new ArrayList<>();
             for (Future<GroupStatus> future : executor.invokeAll(calls)) {
                 if (future.state() == Future.State.FAILED) {
-                    throw ApiException.createUnavailable(String.valueOf(future.exceptionNow().getMessage()));
+                    throw ApiException.createUnavailable(
+                            String.valueOf(future.exceptionNow().getMessage()));
                 }
                 statuses.add(future.resultNow());
             }
@@ -99,7 +138,8 @@ final class ClusterEndpoints {
         History history = local.readGroup(LogGroup::getHistory);
         long endOffset = history.getEndOffset();
         return json -> {
-            HistoryJson lines = new HistoryJson(json, replicas.getContext().topology().get());
+            HistoryJson lines =
+                    new HistoryJson(json, replicas.getContext().topology().get());
             history.scan(history.getStartOffset(), endOffset, stored -> {
                 lines.writeRecord(stored);
                 return true;

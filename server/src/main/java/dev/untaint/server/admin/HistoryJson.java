@@ -52,9 +52,14 @@ final class HistoryJson {
         }
         startLine("step", stored);
         json.writeStringProperty("request_id", Ids.formatRequestId(request.id()));
-        json.writeStringProperty("parent_request_id", request.parentId() == Ids.NONE ? null : Ids.formatRequestId(request.parentId()));
+        json.writeStringProperty(
+                "parent_request_id", request.parentId() == Ids.NONE ? null : Ids.formatRequestId(request.parentId()));
         json.writeStringProperty("call_path", step.callPath());
-        json.writeStringProperty("trace_id", request.traceId().equals(TraceId.NONE) ? null : request.traceId().toString());
+        json.writeStringProperty(
+                "trace_id",
+                request.traceId().equals(TraceId.NONE)
+                        ? null
+                        : request.traceId().toString());
         json.writeStringProperty("principal", request.principal());
         json.writeStringProperty("key", step.key());
         json.writeStringProperty("handler", step.handler());
@@ -73,9 +78,10 @@ final class HistoryJson {
         switch (op) {
             case Op.Get get -> startOp("get", get).writeNumberProperty("version", get.version());
             case Op.GetAll _ -> json.writeStringProperty("op", "get_all");
-            case Op.AtLeast check -> startOp("at_least", check)
-                    .writeNumberProperty("value", check.threshold())
-                    .writeBooleanProperty("result", check.result());
+            case Op.AtLeast check ->
+                startOp("at_least", check)
+                        .writeNumberProperty("value", check.threshold())
+                        .writeBooleanProperty("result", check.result());
             case Op.Put put when put.after() instanceof Value.Absent -> startOp("delete", put);
             case Op.Put put -> Json.writeValue(startOp("set", put), "value", put.after());
             case Op.Add add -> startOp("add", add).writeNumberProperty("delta", add.delta());
@@ -84,11 +90,13 @@ final class HistoryJson {
                 Json.writeValue(json, "argument", apply.argument());
                 Json.writeValue(json, "result", apply.after());
             }
-            case Op.Send send -> json.writeStringProperty("op", "send")
-                    .writeStringProperty("request_id", Ids.formatRequestId(send.childId()));
-            case Op.Emit emit -> json.writeStringProperty("op", "emit")
-                    .writeStringProperty("effect_id", Ids.formatEffectId(emit.effectId()))
-                    .writeStringProperty("type", emit.type());
+            case Op.Send send ->
+                json.writeStringProperty("op", "send")
+                        .writeStringProperty("request_id", Ids.formatRequestId(send.childId()));
+            case Op.Emit emit ->
+                json.writeStringProperty("op", "emit")
+                        .writeStringProperty("effect_id", Ids.formatEffectId(emit.effectId()))
+                        .writeStringProperty("type", emit.type());
         }
     }
 

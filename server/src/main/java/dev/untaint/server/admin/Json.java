@@ -18,11 +18,15 @@ import tools.jackson.databind.json.JsonMapper;
 /** The JSON conventions of the admin API. */
 final class Json {
     /** An unknown member is an error, because a misspelt member of a selector would select too much. */
-    static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder().rootValueSeparator("").build())
+    static final JsonMapper MAPPER = JsonMapper.builder(
+                    JsonFactory.builder().rootValueSeparator("").build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT, StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
+            .disable(
+                    StreamWriteFeature.AUTO_CLOSE_TARGET,
+                    StreamWriteFeature.AUTO_CLOSE_CONTENT,
+                    StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
             .build();
 
     static final String LINES_TYPE = "application/jsonl";
@@ -53,7 +57,10 @@ final class Json {
             case Value.Int(long number) -> json.writeNumber(number);
             case Value.Bytes(byte[] bytes) -> {
                 try {
-                    json.writeString(StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+                    json.writeString(StandardCharsets.UTF_8
+                            .newDecoder()
+                            .decode(ByteBuffer.wrap(bytes))
+                            .toString());
                 } catch (CharacterCodingException _) {
                     json.writeStartObject().writeBinaryProperty("base64", bytes).writeEndObject();
                 }

@@ -55,7 +55,8 @@ final class LeaderClient implements AutoCloseable {
     /** Sends the call of {@code context} to the leader of {@code group}, and relays the response. */
     void forward(Context context, int group, Duration timeout) throws IOException {
         String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
-        HttpResponse<InputStream> response = send(context, group, context.method().name(), target, context.bodyAsBytes(), timeout);
+        HttpResponse<InputStream> response =
+                send(context, group, context.method().name(), target, context.bodyAsBytes(), timeout);
         try (InputStream body = response.body()) {
             context.status(response.statusCode());
             response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
@@ -71,11 +72,15 @@ final class LeaderClient implements AutoCloseable {
         }
         try (InputStream body = response.body()) {
             var error = Json.MAPPER.readTree(body);
-            throw new ApiException(HttpStatus.forStatus(response.statusCode()), error.path("error").asString(), error.path("message").asString());
+            throw new ApiException(
+                    HttpStatus.forStatus(response.statusCode()),
+                    error.path("error").asString(),
+                    error.path("message").asString());
         }
     }
 
-    private HttpResponse<InputStream> send(Context context, int group, String method, String target, byte[] body, Duration timeout) {
+    private HttpResponse<InputStream> send(
+            Context context, int group, String method, String target, byte[] body, Duration timeout) {
         List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
         int first = leaderReplicas.getOrDefault(group, 0);
         List<String> failures = new ArrayList<>();
@@ -94,7 +99,11 @@ final class LeaderClient implements AutoCloseable {
                     return response;
                 }
                 try (InputStream error = response.body()) {
-                    failures.add(node.name() + ": " + Json.MAPPER.readTree(error.readAllBytes()).path("message").asString());
+                    failures.add(node.name() + ": "
+                            + Json.MAPPER
+                                    .readTree(error.readAllBytes())
+                                    .path("message")
+                                    .asString());
                 }
             } catch (IOException error) {
                 failures.add(node.name() + ": " + error.getClass().getSimpleName());

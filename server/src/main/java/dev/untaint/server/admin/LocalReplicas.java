@@ -25,7 +25,8 @@ final class LocalReplicas {
     }
 
     long getClusterTimeMillis() {
-        return call(result -> result.complete(replicas.getContext().clusterClock().getMillis()));
+        return call(
+                result -> result.complete(replicas.getContext().clusterClock().getMillis()));
     }
 
     /** Reads the coordinator, or throws 503 if this node does not lead the metadata group. */

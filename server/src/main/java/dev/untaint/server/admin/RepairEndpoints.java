@@ -1,7 +1,5 @@
 package dev.untaint.server.admin;
 
-import java.io.InputStream;
-import java.time.Duration;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.RepairStatus;
@@ -9,6 +7,8 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +24,10 @@ final class RepairEndpoints {
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1_500);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-    private record CreateRequest(@Nullable SelectorJson selector, boolean apply, @Nullable String idempotencyKey) {}
+    private record CreateRequest(
+            @Nullable SelectorJson selector,
+            boolean apply,
+            @Nullable String idempotencyKey) {}
 
     private record ApplyRequest(@Nullable Long maxTaintedRequests) {}
 
@@ -45,7 +48,8 @@ final class RepairEndpoints {
         routes.get("/v1/repairs", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::listRepairs));
         routes.get("/v1/repairs/{id}/closure", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::requireClosure));
         routes.get("/v1/repairs/{id}/replica", this::getReplicaStatus);
-        Handler getStatus = routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, context -> respondWithStatus(context, findStatus(context)));
+        Handler getStatus = routing.onCoordinator(
+                LeaderClient.SHORT_TIMEOUT, context -> respondWithStatus(context, findStatus(context)));
         routes.get("/v1/repairs/{id}", context -> getStatusOrBlocked(context, getStatus));
     }
 
@@ -64,18 +68,23 @@ final class RepairEndpoints {
         }
         String key = Objects.requireNonNullElse(request.idempotencyKey, "");
         if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
-            throw ApiException.createInvalid("idempotency_key exceeds the limit of " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
+            throw ApiException.createInvalid(
+                    "idempotency_key exceeds the limit of " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
         }
         long nowMillis = local.getClusterTimeMillis();
-        long digest = UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
-        long id = local.submit(new MetadataCommand.Create(request.selector.toSelector(nowMillis), request.apply, key, digest, nowMillis));
+        long digest =
+                UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
+        long id = local.submit(new MetadataCommand.Create(
+                request.selector.toSelector(nowMillis), request.apply, key, digest, nowMillis));
         Json.respond(context, Map.of("id", Long.toString(id)));
     }
 
     private void applyRepair(Context context) {
         byte[] body = context.bodyAsBytes();
         ApplyRequest request = body.length == 0 ? null : Json.MAPPER.readValue(body, ApplyRequest.class);
-        long maxTainted = request == null ? Long.MAX_VALUE : Objects.requireNonNullElse(request.maxTaintedRequests, Long.MAX_VALUE);
+        long maxTainted = request == null
+                ? Long.MAX_VALUE
+                : Objects.requireNonNullElse(request.maxTaintedRequests, Long.MAX_VALUE);
         local.submit(new MetadataCommand.Apply(getRepairId(context), maxTainted));
         respondWithStatus(context, findStatus(context));
     }
@@ -88,8 +97,10 @@ final class RepairEndpoints {
     private void listRepairs(Context context) throws IOException {
         List<RepairStatus> statuses = local.readCoordinator(Coordinator::listStatuses);
         long nowMillis = local.getClusterTimeMillis();
-        try (JsonGenerator json = Json.MAPPER.createGenerator(context.contentType(Json.LINES_TYPE).res().getOutputStream())) {
-            statuses.forEach(status -> json.writePOJO(RepairStatusJson.create(status, nowMillis)).writeRaw('\n'));
+        try (JsonGenerator json = Json.MAPPER.createGenerator(
+                context.contentType(Json.LINES_TYPE).res().getOutputStream())) {
+            statuses.forEach(status ->
+                    json.writePOJO(RepairStatusJson.create(status, nowMillis)).writeRaw('\n'));
         }
     }
 
@@ -100,7 +111,8 @@ final class RepairEndpoints {
         if (status.phase() == RepairStatus.Phase.CANCELLED) {
             throw ApiException.createConflict("repair " + id + " is cancelled");
         }
-        if (status.repair().findCommit() == null && !local.readCoordinator(coordinator -> coordinator.requestClosure(id))) {
+        if (status.repair().findCommit() == null
+                && !local.readCoordinator(coordinator -> coordinator.requestClosure(id))) {
             throw ApiException.createUnavailable("the closure of repair " + id + " is being traced");
         }
         respondWithStatus(context, status);
@@ -135,7 +147,8 @@ final class RepairEndpoints {
         try {
             getReplicaStatus(context);
         } catch (ApiException _) {
-            try (InputStream body = leaders.get(context, LeaderClient.COORDINATOR, context.path() + "/replica", LeaderClient.SHORT_TIMEOUT)) {
+            try (InputStream body = leaders.get(
+                    context, LeaderClient.COORDINATOR, context.path() + "/replica", LeaderClient.SHORT_TIMEOUT)) {
                 Json.respond(context, Json.MAPPER.readTree(body));
             } catch (ApiException _) {
                 Json.respond(context, RepairStatusJson.createWithoutQuorum(getRepairId(context)));

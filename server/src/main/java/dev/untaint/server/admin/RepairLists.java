@@ -15,7 +15,8 @@ import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes one log group's lines of a repair's lists. It reads only immutable data, so any thread may use it. */
-record RepairLists(LogNodeContext node, History history, Closure closure, List<Closure> earlierClosures, boolean committed) {
+record RepairLists(
+        LogNodeContext node, History history, Closure closure, List<Closure> earlierClosures, boolean committed) {
 
     /** Every group holds all members, so only the first lists them. */
     void writeRequests(JsonGenerator json) {
@@ -74,11 +75,14 @@ record RepairLists(LogNodeContext node, History history, Closure closure, List<C
 
     private <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
         Topology topology = node.topology().get();
-        history.find(Index.REPAIR, Terms.ofRepair(closure.epoch()), closure.endOffset(), history.getEndOffset(), stored -> {
-            if (committed && type.isInstance(stored.record()) && type.cast(stored.record()).epoch() == closure.epoch()) {
-                action.accept(topology.getShard(stored.shardId()), type.cast(stored.record()));
-            }
-            return true;
-        });
+        history.find(
+                Index.REPAIR, Terms.ofRepair(closure.epoch()), closure.endOffset(), history.getEndOffset(), stored -> {
+                    if (committed
+                            && type.isInstance(stored.record())
+                            && type.cast(stored.record()).epoch() == closure.epoch()) {
+                        action.accept(topology.getShard(stored.shardId()), type.cast(stored.record()));
+                    }
+                    return true;
+                });
     }
 }

@@ -44,8 +44,9 @@ final class RepairStatusJson {
                     warnings.add("the plan is cancelled at " + Json.formatTime(expiryMillis) + " unless it is applied");
                 }
             }
-            case Repair.Done done -> json.put("longest_hold_millis", done.longestHoldMillis())
-                    .put("done_at", Json.formatTime(done.doneMillis()));
+            case Repair.Done done ->
+                json.put("longest_hold_millis", done.longestHoldMillis())
+                        .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
             case Repair.Queued _, Repair.Committed _ -> {}
         }
@@ -62,7 +63,8 @@ final class RepairStatusJson {
     }
 
     private static ObjectNode createHeader(long repairId, RepairStatus.Phase phase, List<String> blockedOn) {
-        return Json.MAPPER.createObjectNode()
+        return Json.MAPPER
+                .createObjectNode()
                 .put("id", Long.toString(repairId))
                 .put("state", Json.formatConstant(phase))
                 .putPOJO("blocked_on", blockedOn);

@@ -47,13 +47,15 @@ final class ReportEndpoints {
 
     private void requireClosure(Context context) throws IOException {
         String target = "/v1/repairs/" + RepairEndpoints.getRepairId(context) + "/closure";
-        leaders.get(context, LeaderClient.COORDINATOR, target, LeaderClient.SHORT_TIMEOUT).close();
+        leaders.get(context, LeaderClient.COORDINATOR, target, LeaderClient.SHORT_TIMEOUT)
+                .close();
     }
 
     private RepairLists createLists(LogGroup group, long repairId) {
         Closure closure = group.findClosure(repairId);
         boolean committed = group.hasCommitted(repairId);
-        if (committed && (closure == null || closure.endOffset() < group.getHistory().getStartOffset())) {
+        if (committed
+                && (closure == null || closure.endOffset() < group.getHistory().getStartOffset())) {
             throw new ApiException(HttpStatus.GONE, "expired", "the records of repair " + repairId + " have expired");
         }
         if (closure == null) {

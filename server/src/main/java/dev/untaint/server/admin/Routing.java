@@ -43,7 +43,8 @@ final class Routing {
             int group = IntStream.range(0, getGroupCount())
                     .filter(candidate -> text.equals(Integer.toString(candidate)))
                     .findFirst()
-                    .orElseThrow(() -> ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
+                    .orElseThrow(() ->
+                            ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
             if (group == node.getGroup()) {
                 runOnLeader(context, group, timeout, onGroup);
             } else {
@@ -63,7 +64,8 @@ final class Routing {
                 context -> {
                     ListWriter writer = prepareList.apply(context);
                     context.contentType(Json.LINES_TYPE).res().flushBuffer();
-                    try (JsonGenerator json = Json.MAPPER.createGenerator(context.res().getOutputStream())) {
+                    try (JsonGenerator json =
+                            Json.MAPPER.createGenerator(context.res().getOutputStream())) {
                         writer.write(json);
                     }
                 },

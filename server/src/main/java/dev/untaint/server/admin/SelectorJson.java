@@ -34,15 +34,24 @@ record SelectorJson(
                 Math.min(toMillis, nowMillis),
                 requestIds == null
                         ? null
-                        : streamIds("request_ids", requestIds).mapToLong(SelectorJson::parseCommandId).sorted().distinct().toArray(),
+                        : streamIds("request_ids", requestIds)
+                                .mapToLong(SelectorJson::parseCommandId)
+                                .sorted()
+                                .distinct()
+                                .toArray(),
                 traceIds == null
                         ? null
-                        : streamIds("trace_ids", traceIds).map(SelectorJson::parseTraceId).sorted().distinct().toList());
+                        : streamIds("trace_ids", traceIds)
+                                .map(SelectorJson::parseTraceId)
+                                .sorted()
+                                .distinct()
+                                .toList());
     }
 
     private static Stream<String> streamIds(String name, List<String> ids) {
         if (ids.size() > MAX_IDS) {
-            throw ApiException.createInvalid("selector." + name + " has " + ids.size() + " ids; the limit is " + MAX_IDS);
+            throw ApiException.createInvalid(
+                    "selector." + name + " has " + ids.size() + " ids; the limit is " + MAX_IDS);
         }
         return ids.stream().map(String::valueOf);
     }
@@ -63,7 +72,8 @@ record SelectorJson(
             throw ApiException.createInvalid("selector.request_ids has " + text + ", which is " + kind);
         }
         if (Ids.isQuery(id)) {
-            throw ApiException.createInvalid("selector.request_ids has " + text + ", which is a query and wrote nothing");
+            throw ApiException.createInvalid(
+                    "selector.request_ids has " + text + ", which is a query and wrote nothing");
         }
         return id;
     }

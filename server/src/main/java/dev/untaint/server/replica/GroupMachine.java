@@ -24,12 +24,20 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     }
 
     static GroupMachine open(
-            LogNodeContext node, ReplicatedLog log, Path workingDirectory, @Nullable Path checkpointDirectory, boolean indexesEnabled)
+            LogNodeContext node,
+            ReplicatedLog log,
+            Path workingDirectory,
+            @Nullable Path checkpointDirectory,
+            boolean indexesEnabled)
             throws IOException {
         GroupSnapshotFiles files = new GroupSnapshotFiles(workingDirectory);
         GroupSnapshot snapshot = checkpointDirectory == null ? GroupSnapshot.EMPTY : files.read(checkpointDirectory);
         SegmentHistory history = SegmentHistory.open(
-                workingDirectory, checkpointDirectory, node.topology(), indexesEnabled, error -> log.reportCorruption(error.toString()));
+                workingDirectory,
+                checkpointDirectory,
+                node.topology(),
+                indexesEnabled,
+                error -> log.reportCorruption(error.toString()));
         return new GroupMachine(new LogGroup(node, log, snapshot, history), history, files);
     }
 
@@ -39,7 +47,9 @@ final class GroupMachine extends HostedMachine<LogGroup> {
 
     /** While the history's disk is behind or full, appends are dropped, and the shards resend them. */
     void onMessage(int senderNodeId, Message message) {
-        boolean refused = message instanceof StreamMessage.Append append && append.recordCount() > 0 && history.getProblem() != null;
+        boolean refused = message instanceof StreamMessage.Append append
+                && append.recordCount() > 0
+                && history.getProblem() != null;
         if (!refused && findMachine() != null) {
             machine.onMessage(senderNodeId, message);
         }

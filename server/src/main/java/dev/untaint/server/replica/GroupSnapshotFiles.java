@@ -30,7 +30,8 @@ final class GroupSnapshotFiles {
         Manifest manifest = SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), Manifest.class);
         List<PreparedRepair> committed = new ArrayList<>();
         for (int epoch : manifest.closureEpochs) {
-            Path file = Files.createLink(getClosureFile(workingDirectory, epoch), getClosureFile(checkpointDirectory, epoch));
+            Path file = Files.createLink(
+                    getClosureFile(workingDirectory, epoch), getClosureFile(checkpointDirectory, epoch));
             committed.add(SnapshotFiles.read(file, PreparedRepair.class));
         }
         return manifest.snapshot.withCommitted(committed);
@@ -49,7 +50,9 @@ final class GroupSnapshotFiles {
             Files.createLink(getClosureFile(checkpointDirectory, epoch), file);
             epochs.add(epoch);
         }
-        SnapshotFiles.write(checkpointDirectory.resolve(STATE_FILE), Manifest.class,
+        SnapshotFiles.write(
+                checkpointDirectory.resolve(STATE_FILE),
+                Manifest.class,
                 new Manifest(snapshot.withCommitted(List.of()), epochs));
         try (DirectoryStream<Path> files = Files.newDirectoryStream(workingDirectory, "*.closure")) {
             for (Path file : files) {

@@ -14,9 +14,12 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
     private static final String STATE_FILE = "metadata.state";
 
     MetadataMachine(LogNodeContext node, ReplicatedLog log, @Nullable Path checkpointDirectory) throws IOException {
-        super(new Coordinator(node, log, checkpointDirectory == null
-                ? MetadataSnapshot.EMPTY
-                : SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), MetadataSnapshot.class)));
+        super(new Coordinator(
+                node,
+                log,
+                checkpointDirectory == null
+                        ? MetadataSnapshot.EMPTY
+                        : SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), MetadataSnapshot.class)));
     }
 
     @Override

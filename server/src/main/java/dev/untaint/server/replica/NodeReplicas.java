@@ -65,27 +65,48 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     public void start() throws IOException {
         host.start(this);
         boolean indexesEnabled = clusterFile.settings().trackingEnabled();
-        startReplica("log-" + config.group(), LogNodeConfig::replicationPort, config.group() % NodeIds.REPLICA_COUNT,
-                ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES, (log, workingDirectory, checkpointDirectory) -> {
-                    GroupMachine machine = GroupMachine.open(context, log, workingDirectory, checkpointDirectory, indexesEnabled);
+        startReplica(
+                "log-" + config.group(),
+                LogNodeConfig::replicationPort,
+                config.group() % NodeIds.REPLICA_COUNT,
+                ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES,
+                (log, workingDirectory, checkpointDirectory) -> {
+                    GroupMachine machine =
+                            GroupMachine.open(context, log, workingDirectory, checkpointDirectory, indexesEnabled);
                     group = machine;
                     return machine;
                 });
         if (config.runsMetadataGroup()) {
             // Not the preferred leader of log group 0, so that one crash does not take both.
-            startReplica("metadata", LogNodeConfig::metadataPort, 1, METADATA_CHECKPOINT_BYTES, (log, _, checkpointDirectory) -> {
-                MetadataMachine machine = new MetadataMachine(context, log, checkpointDirectory);
-                metadata = machine;
-                return machine;
-            });
+            startReplica(
+                    "metadata",
+                    LogNodeConfig::metadataPort,
+                    1,
+                    METADATA_CHECKPOINT_BYTES,
+                    (log, _, checkpointDirectory) -> {
+                        MetadataMachine machine = new MetadataMachine(context, log, checkpointDirectory);
+                        metadata = machine;
+                        return machine;
+                    });
         }
         clusterFileCheck = host.getLoop().scheduleRepeatedly(CLUSTER_FILE_CHECK_MILLIS, this::followClusterFile);
     }
 
-    private void startReplica(String name, ToIntFunction<LogNodeConfig> port, int preferredLeader, long checkpointBytes,
-            StateMachineFactory factory) throws IOException {
-        var options = new ReplicaOptions(config.dataDirectory().resolve(name), clusterFile.clusterId(), name, config.replica(),
-                getPeers(port), preferredLeader, checkpointBytes);
+    private void startReplica(
+            String name,
+            ToIntFunction<LogNodeConfig> port,
+            int preferredLeader,
+            long checkpointBytes,
+            StateMachineFactory factory)
+            throws IOException {
+        var options = new ReplicaOptions(
+                config.dataDirectory().resolve(name),
+                clusterFile.clusterId(),
+                name,
+                config.replica(),
+                getPeers(port),
+                preferredLeader,
+                checkpointBytes);
         replicas.add(new Replica(RaftReplica.start(options, host.getLoop(), factory), port));
     }
 
@@ -164,7 +185,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             }
         }
         GroupMachine machine = group;
-        return machine == null ? "the history is loading" : Objects.requireNonNullElse(machine.getHistory().getProblem(), "");
+        return machine == null
+                ? "the history is loading"
+                : Objects.requireNonNullElse(machine.getHistory().getProblem(), "");
     }
 
     @Override

@@ -25,7 +25,10 @@ final class SnapshotFiles {
     static <T> void write(Path file, Class<T> type, T value) throws IOException {
         byte[] bytes = Codecs.get(type).encode(value);
         try (OutputStream output = Files.newOutputStream(file)) {
-            output.write(ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION).putInt(computeChecksum(bytes, 0)).array());
+            output.write(ByteBuffer.allocate(HEADER_BYTES)
+                    .putInt(FORMAT_VERSION)
+                    .putInt(computeChecksum(bytes, 0))
+                    .array());
             output.write(bytes);
         }
     }
