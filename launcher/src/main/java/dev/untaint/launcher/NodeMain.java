@@ -5,6 +5,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.runtime.ShardServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -49,10 +50,7 @@ public final class NodeMain {
                     (AutoCloseable) Class.forName("dev.untaint.server.LogNode")
                             .getMethod("start", Path.class, String.class)
                             .invoke(null, clusterFile, node.name());
-                case ServiceNodeConfig _ ->
-                    (AutoCloseable) Class.forName("dev.untaint.runtime.ShardServer")
-                            .getMethod("start", Path.class, String.class, Application.class)
-                            .invoke(null, clusterFile, node.name(), application.get());
+                case ServiceNodeConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
             };
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e.getCause() == null ? e : e.getCause());

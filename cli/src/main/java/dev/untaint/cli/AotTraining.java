@@ -1,0 +1,45 @@
+package dev.untaint.cli;
+
+import dev.untaint.client.ServiceClient;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.InProcessCluster;
+import dev.untaint.launcher.Ports;
+import java.nio.file.Path;
+
+/**
+ * The training run of the JVM's AOT cache, which the build starts. It runs each role once in one JVM, so that every
+ * later process maps their classes already loaded and linked. See {@code journal/start-up.md}.
+ */
+final class AotTraining {
+    private static final String SCRIPT = """
+            {"ops": [
+              {"op": "set", "field": "a", "value": "x"}, {"op": "add", "field": "b", "delta": 1}, {"op": "get_all"},
+              {"op": "call", "service": "s1", "key": "k", "ops": [{"op": "at_least", "field": "a", "value": 0}]},
+              {"op": "send", "service": "s1", "key": "k", "ops": [{"op": "delete", "field": "a"}]},
+              {"op": "emit", "type": "reservation", "payload": 1}]}
+            """;
+
+    private AotTraining() {}
+
+    /** Takes an empty directory for the cluster. */
+    static void main(String[] arguments) throws InterruptedException {
+        ClusterSpec.Builder spec =
+                ClusterSpec.builder(ScriptApplication.NAME).service("s0", 1).service("s1", 1);
+        spec.basePort(Ports.findFreeRange(spec.build()));
+        ClusterDirectory directory = ClusterDirectory.create(Path.of(arguments[0]), spec.build());
+        String directoryOption = "--dir=" + directory.path();
+        try (InProcessCluster cluster = InProcessCluster.start(directory, new ScriptApplication());
+                ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
+            client.callWithJson("attacker", "s0", "k", "command", SCRIPT).requireSuccess();
+            client.callWithJson("user", "s0", "k", "command", SCRIPT).requireSuccess();
+            client.callWithJson("user", "s0", "k", "query", "{\"ops\": [{\"op\": \"get\", \"field\": \"a\"}]}");
+            Main.createCommandLine().execute("cluster", "status", directoryOption);
+            Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=attacker");
+            Main.createCommandLine().execute("repair", "apply", directoryOption, "1");
+            Main.createCommandLine().execute("repair", "report", directoryOption, "1");
+        }
+        System.exit(0);
+    }
+}
