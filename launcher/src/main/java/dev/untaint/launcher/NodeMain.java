@@ -6,6 +6,7 @@ import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.runtime.ShardServer;
+import dev.untaint.server.LogNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -44,17 +45,10 @@ public final class NodeMain {
 
     /** Starts a node in this JVM. {@code application} is called only for a service node. */
     static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
-        try {
-            return switch (node) {
-                case LogNodeConfig _ ->
-                    (AutoCloseable) Class.forName("dev.untaint.server.LogNode")
-                            .getMethod("start", Path.class, String.class)
-                            .invoke(null, clusterFile, node.name());
-                case ServiceNodeConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
-            };
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e.getCause() == null ? e : e.getCause());
-        }
+        return switch (node) {
+            case LogNodeConfig _ -> LogNode.start(clusterFile, node.name());
+            case ServiceNodeConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
+        };
     }
 
     static void closeNode(AutoCloseable node) {
