@@ -3,38 +3,233 @@ package dev.untaint.core.shard;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.store.Store;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The state machine of a service shard. Every method and callback runs on the owner thread. */
+/**
+ * The state machine of a service shard. It has no threads, I/O, clock or randomness of its own. Every method and
+ * callback runs on the owner thread.
+ *
+ * <p>This class owns the stream's life cycle, and a {@link Session} does the work. Memory holds nothing that the stream
+ * cannot restore, so the answer to a closed stream or a corrupt store is that to a crash: start a new session.
+ *
+ * <pre>
+ * OPENING -> OPEN -> OPENING ...
+ * OPEN -> DRAINING -> RELEASING -> STOPPED      any of them -> STOPPED
+ * </pre>
+ */
 public final class Shard {
-    public Shard(ShardInfo info, Topology topology, ShardOptions options, Environment environment, Store store, ServiceCode code) {}
+    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+    private static final long TICK_MILLIS = 50;
+    private static final long OPEN_RESEND_MILLIS = 200;
+    private static final long DRAIN_TIMEOUT_MILLIS = 3_000;
+    private static final long RELEASE_TIMEOUT_MILLIS = 2_000;
 
-    /** Starts to open the stream. */
-    public void start() {}
+    private enum Phase {
+        OPENING,
+        OPEN,
+        DRAINING,
+        RELEASING,
+        STOPPED
+    }
 
-    public void onMessage(int senderNodeId, Message message) {}
+    private final ShardContext context;
+    private final StoreWriter storeWriter;
+    private final long processId;
+
+    private Session session;
+    private Phase phase = Phase.OPENING;
+    private long phaseDeadlineMillis = Long.MIN_VALUE;
+    private long openSequence = 1;
+    private long lastWriterEpoch = -1;
+    private @Nullable Runnable onStopped;
+
+    public Shard(ShardInfo info, Topology topology, ShardOptions options, Environment environment, Store store, ServiceCode code) {
+        context = new ShardContext(info, topology, options, environment, store, code);
+        storeWriter = new StoreWriter(context, this::rebuildStore);
+        processId = environment.random().nextLong();
+        session = new Session(context, storeWriter, this::rebuildStore);
+    }
+
+    /** Starts to open the stream. Call it once. */
+    public void start() {
+        context.events.execute(this::onTick);
+    }
+
+    public void onMessage(int senderNodeId, Message message) {
+        context.events.execute(() -> {
+            if (message instanceof CallMessage call) {
+                session.onCallMessage(senderNodeId, call);
+            } else if (message instanceof StreamMessage.FromGroup fromGroup && phase != Phase.STOPPED) {
+                onGroupMessage(senderNodeId, fromGroup);
+            }
+        });
+    }
 
     /** Reports that messages to or from {@code nodeId} may have been lost. */
-    public void onDisconnect(int nodeId) {}
+    public void onDisconnect(int nodeId) {
+        context.events.execute(() -> {
+            if (context.group.isLeader(nodeId)) {
+                session.stream.onLeaderLost(-1);
+            }
+            session.pendingReplies.failEntries(entry -> entry.nodeId == nodeId, "is unreachable");
+            session.outbox.onDisconnect(nodeId);
+        });
+    }
 
     /** Runs or forwards a client's request. {@code onResponse} is called once, possibly before this returns. */
     public void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {
-        throw new UnsupportedOperationException();
+        context.events.execute(() -> session.ingress.submit(request, onResponse));
     }
 
-    /** Returns whether the shard has recovered, knows the repair state and holds a lease. */
+    /** Returns whether the shard has recovered, knows the repair state, holds a lease and is not stopping. */
     public boolean isServing() {
-        return false;
+        return session.isDispatching(context.getMonotonicMillis());
     }
 
-    /** Finishes the running calls, releases the stream and stops using the store; all within a bounded time. */
+    /**
+     * Finishes the running calls, releases the stream, writes the store and calls {@code onStopped}; all within a bounded
+     * time. A background task may still read the store then. Call it once.
+     */
     public void stop(Runnable onStopped) {
-        throw new UnsupportedOperationException();
+        context.events.execute(() -> {
+            this.onStopped = onStopped;
+            if (phase == Phase.OPENING) {
+                finishStop();
+            } else if (phase == Phase.OPEN) {
+                session.drain();
+                enterPhase(Phase.DRAINING, DRAIN_TIMEOUT_MILLIS);
+            }
+        });
     }
 
     public ShardMetrics getMetrics() {
-        throw new UnsupportedOperationException();
+        return new ShardMetrics(
+                context.getCounts(),
+                isServing(),
+                session.repair.getEpoch(),
+                session.calls.getCallCount(),
+                session.outbox.getPendingCount(),
+                session.effects.getPendingCount(),
+                session.stream.getBacklogBytes(),
+                session.cache.getBytes());
+    }
+
+    private void onTick() {
+        if (phase == Phase.STOPPED) {
+            return;
+        }
+        context.schedule(TICK_MILLIS, this::onTick);
+        long now = context.getMonotonicMillis();
+        session.onTick(now);
+        storeWriter.onTick(now);
+        boolean expired = now >= phaseDeadlineMillis;
+        if (phase == Phase.OPENING && expired) {
+            requestStream();
+        } else if (phase == Phase.DRAINING) {
+            continueDrain(expired);
+        } else if (phase == Phase.RELEASING && (expired || session.stream.isReleased())) {
+            finishStop();
+        }
+    }
+
+    private void continueDrain(boolean expired) {
+        session.queryBuffer.flush();
+        if (expired || (session.isIdle() && session.queryBuffer.isEmpty())) {
+            session.close("is stopping");
+            session.stream.release();
+            enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
+        }
+    }
+
+    private void onGroupMessage(int senderNodeId, StreamMessage.FromGroup message) {
+        long writerEpoch = session.stream.getWriterEpoch();
+        switch (message) {
+            case StreamMessage.StreamOpened opened -> onStreamOpened(senderNodeId, opened);
+            case StreamMessage.AppendAck ack when ack.writerEpoch() == writerEpoch -> {
+                context.clusterClock.addSample(ack.clusterTimeMillis(), context.getMonotonicMillis());
+                session.stream.onAck(ack.sequence());
+                followLeader(senderNodeId, ack.term());
+                session.admission.retryParkedCalls();
+            }
+            case StreamMessage.ShardDirective directive when directive.writerEpoch() == writerEpoch -> {
+                followLeader(senderNodeId, directive.stamp().term());
+                session.execute(() -> session.repair.onDirective(directive));
+            }
+            case StreamMessage.StreamClosed closed when closed.writerEpoch() == writerEpoch -> {
+                LOG.warn("{} lost its stream in writer epoch {}", context.info.getName(), writerEpoch);
+                restartSession("lost its stream");
+            }
+            case StreamMessage.NotLeader(int leaderReplica) when context.group.isLeader(senderNodeId) ->
+                session.stream.onLeaderLost(leaderReplica);
+            case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
+            case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
+            case StreamMessage.LookupResult result when phase != Phase.RELEASING -> session.lookups.onResult(result);
+            default -> {
+                // It belongs to an earlier session, or comes from a replica that the shard has turned away from.
+            }
+        }
+    }
+
+    private void followLeader(int nodeId, long term) {
+        if (context.group.followLeader(nodeId, term)) {
+            session.stream.resendAppends();
+        }
+    }
+
+    private void requestStream() {
+        // The leader stays silent while another process has a lease, so silence cannot tell the shard who leads.
+        context.group.sendToAll(new StreamMessage.OpenStream(processId, openSequence));
+        enterPhase(Phase.OPENING, OPEN_RESEND_MILLIS);
+    }
+
+    private void onStreamOpened(int senderNodeId, StreamMessage.StreamOpened opened) {
+        if (phase != Phase.OPENING || opened.processId() != processId || opened.openSequence() != openSequence) {
+            return;
+        }
+        phase = Phase.OPEN;
+        context.count(Counter.STREAM_OPENS);
+        context.group.followLeader(senderNodeId, opened.term());
+        context.clusterClock.addSample(opened.clusterTimeMillis(), context.getMonotonicMillis());
+        boolean noOwnerBetween = opened.writerEpoch() == lastWriterEpoch + 1;
+        lastWriterEpoch = opened.writerEpoch();
+        session.open(opened, noOwnerBetween ? 0 : opened.idLimitMillis());
+    }
+
+    private void rebuildStore(RuntimeException error) {
+        LOG.error("{} has a corrupt store, and rebuilds it from the log", context.info.getName(), error);
+        storeWriter.wipe();
+        restartSession("has a corrupt store");
+    }
+
+    private void restartSession(String reason) {
+        if (onStopped != null) {
+            finishStop();
+            return;
+        }
+        session.close(reason);
+        session = new Session(context, storeWriter, this::rebuildStore);
+        openSequence++;
+        requestStream();
+    }
+
+    private void finishStop() {
+        if (phase != Phase.STOPPED) {
+            phase = Phase.STOPPED;
+            session.close("has stopped");
+            storeWriter.stop(Objects.requireNonNull(onStopped));
+        }
+    }
+
+    private void enterPhase(Phase next, long timeoutMillis) {
+        phase = next;
+        phaseDeadlineMillis = context.getMonotonicMillis() + timeoutMillis;
     }
 }

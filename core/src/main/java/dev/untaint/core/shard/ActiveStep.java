@@ -1,0 +1,268 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running step. It keeps its writes aside until {@link StepRecorder} commits them.
+ *
+ * <p>The monitor is uncontended, except when the owner thread closes the step under a handler that has not ended it.
+ * From then on, that handler can touch neither the key nor the store.
+ */
+final class ActiveStep implements StepContext {
+    private static final int OP_OVERHEAD_BYTES = 16;
+    private static final Op.GetAll GET_ALL = new Op.GetAll();
+
+    final Call call;
+    final KeyState key;
+    final long startMillis;
+    /** No id that this step draws is earlier. */
+    final long idFloorMillis;
+
+    private final Session session;
+    private final ShardContext context;
+    private final Limits limits;
+    private final long timeMillis;
+    private final List<CallOutput> callOutputs;
+    private final boolean needsConfirmations;
+    private final List<Op> ops = new ArrayList<>(4);
+
+    private @Nullable Map<String, OwnWrite> ownWrites;
+    private @Nullable StepException failure;
+    private @Nullable RuntimeException storeError;
+    private int addedFieldCount;
+    private long recordBytes;
+    private boolean closed;
+
+    /** {@code blind} if the value does not depend on the field's value before the step. */
+    private record OwnWrite(Value value, boolean blind) {}
+
+    ActiveStep(Session session, ShardContext context, Call call, KeyState key, long nowMillis) {
+        this.session = session;
+        this.context = context;
+        this.call = call;
+        this.key = key;
+        limits = context.options.limits();
+        startMillis = nowMillis;
+        timeMillis = context.clusterClock.getMillis(nowMillis);
+        idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
+        callOutputs = call.callOutputs;
+        needsConfirmations = !call.queryHandler && call.unconfirmedCalleeCount > 0;
+    }
+
+    /** Takes the step from its handler. The owner thread may then call the package's accessors. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    synchronized List<Op> getOps() {
+        return ops;
+    }
+
+    synchronized @Nullable StepException getFailure() {
+        return failure;
+    }
+
+    synchronized @Nullable RuntimeException getStoreError() {
+        return storeError;
+    }
+
+    @Override
+    public List<CallOutput> getCallOutputs() {
+        return callOutputs;
+    }
+
+    @Override
+    public boolean needsConfirmations() {
+        return needsConfirmations;
+    }
+
+    @Override
+    public long getTimeMillis() {
+        return timeMillis;
+    }
+
+    @Override
+    public Value get(String field) {
+        return runOp(() -> {
+            Value value = readValue(field);
+            if (!isBlind(field)) {
+                addOp(createGet(field), field.length());
+            }
+            return value;
+        });
+    }
+
+    @Override
+    public NavigableMap<String, Value> getAll() {
+        return runOp(() -> {
+            addOp(GET_ALL, 0);
+            NavigableMap<String, Value> values = key.getAll();
+            if (ownWrites != null) {
+                ownWrites.forEach((field, write) -> values.compute(
+                        field, (_, _) -> write.value() instanceof Value.Absent ? null : write.value()));
+            }
+            return values;
+        });
+    }
+
+    @Override
+    public boolean atLeast(String field, long threshold) {
+        return runOp(() -> {
+            boolean result = readValue(field).isAtLeast(threshold);
+            if (!isBlind(field)) {
+                addOp(new Op.AtLeast(field, threshold, result), field.length());
+            }
+            return result;
+        });
+    }
+
+    @Override
+    public void put(String field, Value value) {
+        runCommandOp(() -> addWrite(new Op.Put(field, readValue(field), value), 0));
+    }
+
+    @Override
+    public void add(String field, long delta) {
+        runCommandOp(() -> {
+            Value before = readValue(field);
+            if (before.add(delta) == null) {
+                if (!isBlind(field)) {
+                    addOp(createGet(field), field.length());
+                }
+                String reason = before instanceof Value.Int ? "the sum overflows" : "it is not an integer";
+                throw new StepException(Outcome.HANDLER_FAILED, "cannot add " + delta + " to field " + field + ": " + reason);
+            }
+            return addWrite(new Op.Add(field, before, delta), 0);
+        });
+    }
+
+    @Override
+    public void apply(String field, String operation, Value argument) {
+        runCommandOp(() -> {
+            limits.checkValue(argument);
+            Value before = readValue(field);
+            Op.Apply op = new Op.Apply(field, before, operation, argument, applyOperation(operation, before, argument));
+            return addWrite(op, operation.length() + KeyState.getValueBytes(argument));
+        });
+    }
+
+    @Override
+    public long send(String service, String childKey, String handler, byte[] input, long delayMillis) {
+        return runCommandOp(() -> {
+                    OutgoingCalls.findOwner(context, service, childKey, handler, input);
+                    Op.Send op = new Op.Send(createId(delayMillis), service, childKey, handler, input, delayMillis);
+                    return addOp(op, (long) service.length() + childKey.length() + handler.length() + input.length);
+                })
+                .childId();
+    }
+
+    @Override
+    public long emit(String type, byte[] payload, long delayMillis) {
+        return runCommandOp(() -> {
+                    limits.checkInput("payload", payload);
+                    Op.Emit op = new Op.Emit(createId(delayMillis), type, payload, delayMillis);
+                    return addOp(op, (long) type.length() + payload.length);
+                })
+                .effectId();
+    }
+
+    @Override
+    public void end(StepResult result) {
+        session.execute(() -> session.calls.onStepEnded(this, result));
+    }
+
+    private <T> T runCommandOp(Supplier<T> op) {
+        return runOp(call.queryHandler ? ActiveStep::refuseWrite : op);
+    }
+
+    private static <T> T refuseWrite() {
+        throw new StepException(Outcome.INVALID_REQUEST, "a query cannot write, send or emit");
+    }
+
+    private synchronized <T> T runOp(Supplier<T> op) {
+        if (closed) {
+            throw new StepException(Outcome.UNAVAILABLE, "the step has ended");
+        }
+        if (needsConfirmations) {
+            throw new IllegalStateException("the step must end with AwaitConfirmations before its first op");
+        }
+        if (failure == null) {
+            try {
+                return op.get();
+            } catch (StepException error) {
+                failure = error;
+            } catch (RuntimeException error) {
+                storeError = error;
+                failure = new StepException(Outcome.UNAVAILABLE, "the store cannot be read: " + error.getMessage());
+            }
+        }
+        throw failure;
+    }
+
+    private Value applyOperation(String operation, Value before, Value argument) {
+        if (!context.code.hasOperation(operation)) {
+            throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " is not registered");
+        }
+        try {
+            return context.code.applyOperation(operation, before, argument);
+        } catch (RuntimeException error) {
+            throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " failed: " + error);
+        }
+    }
+
+    private long createId(long delayMillis) {
+        Limits.check("delay", delayMillis, "max_delay_millis", Limits.MAX_DELAY_MILLIS);
+        long id = context.ids.createId(timeMillis, false);
+        if (id == Ids.NONE) {
+            throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
+        }
+        return id;
+    }
+
+    private Op.Get createGet(String field) {
+        return new Op.Get(field, call.query ? 0 : key.getVersion(field));
+    }
+
+    private Value readValue(String field) {
+        limits.checkName("field name", field);
+        OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
+        return write == null ? key.getValue(field) : write.value();
+    }
+
+    private boolean isBlind(String field) {
+        OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
+        return write != null && write.blind();
+    }
+
+    private Op addWrite(Op.Write write, long extraBytes) {
+        Value after = write.after();
+        limits.checkValue(after);
+        int change = (write.before() instanceof Value.Absent ? 1 : 0) - (after instanceof Value.Absent ? 1 : 0);
+        addedFieldCount += change;
+        if (change > 0) {
+            Limits.check("field count", (long) key.countFields() + addedFieldCount, "max_fields_per_key", limits.maxFieldsPerKey());
+        }
+        if (ownWrites == null) {
+            ownWrites = new HashMap<>();
+        }
+        ownWrites.put(write.field(), new OwnWrite(after, write instanceof Op.Put || isBlind(write.field())));
+        return addOp(write, extraBytes + write.field().length() + KeyState.getValueBytes(write.before()) + KeyState.getValueBytes(after));
+    }
+
+    private <T extends Op> T addOp(T op, long bytes) {
+        recordBytes += OP_OVERHEAD_BYTES + bytes;
+        Limits.check("step record", recordBytes, "max_step_bytes", Limits.MAX_STEP_BYTES);
+        ops.add(op);
+        return op;
+    }
+}

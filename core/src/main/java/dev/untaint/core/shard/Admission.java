@@ -1,0 +1,136 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides when a call's next step starts, and holds the key locks. Every step passes the same checks, in the same event
+ * in which it starts: lease, fence, epoch, lock and compensation. Each waiting call is bounded by its deadline.
+ */
+final class Admission {
+    private final Session session;
+    private final ShardContext context;
+    private final List<ActiveStep> commandSteps = new ArrayList<>();
+    private List<Call> parked = new ArrayList<>();
+
+    Admission(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    boolean hasCommandSteps() {
+        return !commandSteps.isEmpty();
+    }
+
+    /** Returns a time before which no child request that is yet to enter the outbox has its id. */
+    long getIdFloorMillis() {
+        long floor = context.ids.getFloorMillis();
+        for (ActiveStep step : commandSteps) {
+            floor = Math.min(floor, step.idFloorMillis);
+        }
+        return floor;
+    }
+
+    void requestStep(Call call) {
+        if (!call.hasEnded()) {
+            long now = context.getMonotonicMillis();
+            call.state = Call.State.ADMITTING;
+            call.deadlineMillis = now + context.options.timeoutMillis();
+            tryStep(call, now);
+        }
+    }
+
+    /** Checks again the calls that wait for anything but a lock or a lookup. */
+    void retryParkedCalls() {
+        if (!parked.isEmpty()) {
+            List<Call> calls = parked;
+            parked = new ArrayList<>();
+            calls.forEach(this::retryStep);
+        }
+    }
+
+    /** Releases the lock of a step that has ended or been aborted. */
+    void releaseStep(ActiveStep step) {
+        KeyState key = step.key;
+        step.call.step = null;
+        key.locked = false;
+        if (!step.call.query) {
+            commandSteps.remove(step);
+            session.repair.onCommandStepEnded();
+        }
+        session.cache.updateSize(key);
+        while (!key.locked && !key.lockWaiters.isEmpty()) {
+            retryStep(key.lockWaiters.removeFirst());
+        }
+    }
+
+    private void retryStep(Call call) {
+        if (!call.hasEnded()) {
+            tryStep(call, context.getMonotonicMillis());
+        }
+    }
+
+    private void tryStep(Call call, long nowMillis) {
+        int epoch = session.repair.getEpoch();
+        if (!session.isServing(nowMillis)) {
+            if (session.isOutOfService(nowMillis)) {
+                session.calls.abort(call, Outcome.UNAVAILABLE, context.info.getName() + " is not serving");
+            } else {
+                parked.add(call);
+            }
+        } else if (!call.query && session.repair.isHoldingCommands()) {
+            session.holds.beginHold(call, nowMillis);
+            parked.add(call);
+        } else if (call.requiredEpoch > epoch || (!call.query && session.isBacklogFull())) {
+            parked.add(call);
+        } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
+            lockKey(call, nowMillis);
+        } else if (call.query) {
+            session.calls.restartQuery(call, epoch);
+        } else {
+            session.lookups.add(call.request, call.epoch, (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
+        }
+    }
+
+    private void onLookedUp(Call call, boolean undone, int lookupEpoch) {
+        if (undone) {
+            session.calls.abortUndone(call);
+        } else {
+            call.epoch = lookupEpoch;
+            retryStep(call);
+        }
+    }
+
+    private void lockKey(Call call, long nowMillis) {
+        KeyState key = session.cache.getState(call.key);
+        if (key.locked) {
+            key.lockWaiters.add(call);
+        } else if (!session.repair.compensate(key) || !assignId(call, nowMillis)) {
+            parked.add(call);
+        } else {
+            key.locked = true;
+            session.holds.endHold(call, nowMillis);
+            ActiveStep step = new ActiveStep(session, context, call, key, nowMillis);
+            if (!call.query) {
+                commandSteps.add(step);
+            }
+            session.calls.runStep(step);
+        }
+    }
+
+    /** Gives a client's request its id and epoch. Returns false if no id is available. */
+    private boolean assignId(Call call, long nowMillis) {
+        if (call.request.id() == Ids.NONE) {
+            long id = context.ids.createId(context.clusterClock.getMillis(nowMillis), call.query);
+            if (id == Ids.NONE) {
+                return false;
+            }
+            call.request = new RequestInfo(id, Ids.NONE, call.request.principal(), call.request.traceId());
+        }
+        call.epoch = session.repair.getEpoch();
+        return true;
+    }
+}

@@ -1,0 +1,111 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one call on this shard. Owner thread only.
+ *
+ * <pre>
+ * ADMITTING -> RUNNING -> WAITING -> ADMITTING ...    a step, then its callees, its sleep or its confirmations
+ * RUNNING -> WAITING -> ENDED                         the last step, then the log
+ * any state -> ENDED                                  an abort
+ * </pre>
+ *
+ * <p>An ended call may linger in queues, whose consumers skip it.
+ */
+final class Call {
+    /** The epoch of a client's request before its first step. */
+    static final int NO_EPOCH = -1;
+
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+    static final long NOT_HELD = Long.MIN_VALUE;
+
+    enum State {
+        ADMITTING,
+        RUNNING,
+        WAITING,
+        ENDED
+    }
+
+    final Origin origin;
+    final String path;
+    final String key;
+    final String handler;
+    final byte[] input;
+    final boolean queryHandler;
+    /** Whether the request is a query. */
+    final boolean query;
+
+    /** Has no id before the first step of a client's request. */
+    RequestInfo request;
+
+    int epoch;
+    /** The newest epoch that the call has heard of, which the shard must reach before the next step. */
+    int requiredEpoch;
+    /** Nonzero for the root of a child request. */
+    long childDueMillis;
+
+    State state = State.WAITING;
+    /** The position in {@link CallRunner}'s list. */
+    int index;
+
+    @Nullable Execution execution;
+    @Nullable ActiveStep step;
+    int stepCount;
+    List<CallOutput> callOutputs = List.of();
+
+    /** Must be durable before anything leaves the call. */
+    long writePosition;
+    /** Must be durable before the call counts as confirmed. */
+    long readPosition;
+    /** The first step of a child request, or 0. */
+    long markerPosition;
+
+    int unconfirmedCalleeCount;
+    @Nullable Runnable onCalleesConfirmed;
+    /** The reply has been sent, and only its confirmation is outstanding. */
+    boolean replied;
+
+    int callBudget;
+    int callCount;
+    int nextCalleeIndex;
+    boolean underRepair;
+    boolean saturated;
+    long pausedMillis;
+
+    long deadlineMillis = NO_DEADLINE;
+    long keepAliveMillis;
+    long heldSinceMillis = NOT_HELD;
+
+    Call(Origin origin, RequestInfo request, int epoch, String path, String key, String handler, byte[] input, boolean queryHandler) {
+        this.origin = origin;
+        this.request = request;
+        this.epoch = epoch;
+        this.requiredEpoch = epoch;
+        this.path = path;
+        this.key = key;
+        this.handler = handler;
+        this.input = input;
+        this.queryHandler = queryHandler;
+        this.query = epoch == NO_EPOCH ? queryHandler : Ids.isQuery(request.id());
+    }
+
+    boolean isRoot() {
+        return path.isEmpty();
+    }
+
+    boolean hasEnded() {
+        return state == State.ENDED;
+    }
+
+    int getDepth() {
+        int depth = isRoot() ? 0 : 1;
+        for (int offset = 0; offset < path.length(); offset++) {
+            depth += path.charAt(offset) == '.' ? 1 : 0;
+        }
+        return depth;
+    }
+}

@@ -1,0 +1,298 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives calls from step to step, under the durability rules of docs/internals.md. One periodic scan enforces all
+ * deadlines, so a call has no timer. A crash forgets all calls; their callers time out or see the disconnect.
+ */
+final class CallRunner {
+    /** Beyond this many, new calls fail. Ingress limits keep a shard far below it, unless a handler recurses widely. */
+    private static final int MAX_CALLS = 100_000;
+    /** A command step that delays a fence for this long is aborted. The group closes the stream after 5 s. */
+    private static final long FENCED_STEP_TIMEOUT_MILLIS = 2_000;
+
+    private final Session session;
+    private final ShardContext context;
+    private final StepRecorder recorder;
+    private final long timeoutMillis;
+    private final List<Call> calls = new ArrayList<>();
+
+    CallRunner(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+        recorder = new StepRecorder(session, context);
+        timeoutMillis = context.options.timeoutMillis();
+    }
+
+    int getCallCount() {
+        return calls.size();
+    }
+
+    void startRoot(Call call) {
+        call.callBudget = context.options.limits().maxCallsPerRequest();
+        start(call);
+    }
+
+    void start(Call call) {
+        context.count(Counter.CALLS);
+        call.index = calls.size();
+        calls.add(call);
+        if (calls.size() > MAX_CALLS) {
+            abort(call, Outcome.UNAVAILABLE, context.info.getName() + " has " + MAX_CALLS + " calls in progress");
+        } else {
+            session.admission.requestStep(call);
+        }
+    }
+
+    void runStep(ActiveStep step) {
+        Call call = step.call;
+        context.count(Counter.STEPS);
+        call.state = Call.State.RUNNING;
+        call.deadlineMillis = step.startMillis + timeoutMillis;
+        call.step = step;
+        call.stepCount++;
+        call.callOutputs = List.of();
+        if (call.execution == null) {
+            long seed = context.environment.random().nextLong();
+            call.execution = context.code.createExecution(
+                    new Invocation(call.request, call.path, call.key, call.handler, call.input, seed));
+        }
+        call.execution.resume(step);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void onStepEnded(ActiveStep step, StepResult result) {
+        Call call = step.call;
+        if (call.step != step) {
+            return;
+        }
+        step.close();
+        if (result instanceof StepResult.Return || result instanceof StepResult.Fail) {
+            call.execution = null;
+        }
+        StepException failure = step.getFailure();
+        if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
+            // The shard failed, not the handler. Nothing is recorded, so a child request is delivered again.
+            abort(call, failure.toOutput());
+            session.onStoreError(step.getStoreError());
+        } else if (call.query && call.epoch < session.repair.getEpoch()) {
+            restartQuery(call, session.repair.getEpoch());
+        } else {
+            CallOutput output = failure != null ? failure.toOutput() : getOutput(result);
+            recorder.commit(step, output == null ? null : output.outcome());
+            call.state = Call.State.WAITING;
+            session.admission.releaseStep(step);
+            if (output != null) {
+                finish(call, output);
+            } else {
+                suspend(call, result);
+            }
+        }
+    }
+
+    /** Returns null if the call goes on. */
+    private static @Nullable CallOutput getOutput(StepResult result) {
+        try {
+            return switch (result) {
+                case StepResult.Return(byte[] output) -> {
+                    Limits.check("output", output.length, "max_step_bytes", Limits.MAX_STEP_BYTES);
+                    yield new CallOutput(Outcome.OK, output);
+                }
+                case StepResult.Fail(Outcome outcome, String message) -> {
+                    // The other outcomes have a meaning in the protocol, so a handler cannot claim them.
+                    boolean allowed = outcome == Outcome.INVALID_REQUEST || outcome == Outcome.UNAVAILABLE;
+                    yield CallOutput.createFailure(allowed ? outcome : Outcome.HANDLER_FAILED, message);
+                }
+                case StepResult.Sleep(long millis) -> {
+                    Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
+                    yield null;
+                }
+                case StepResult.Call _, StepResult.AwaitConfirmations _ -> null;
+            };
+        } catch (StepException error) {
+            return error.toOutput();
+        }
+    }
+
+    private void suspend(Call call, StepResult result) {
+        call.deadlineMillis = Call.NO_DEADLINE;
+        if (result instanceof StepResult.Call(List<CallTarget> targets)) {
+            Runnable dispatch = () -> session.outgoingCalls.dispatch(call, targets);
+            if (hasCommandHandler(targets)) {
+                awaitConfirmed(call, dispatch);
+            } else {
+                awaitDurable(call, call.writePosition, dispatch);
+            }
+        } else if (result instanceof StepResult.Sleep(long millis)) {
+            call.pausedMillis += millis;
+            session.schedule(millis, () -> session.admission.requestStep(call));
+        } else {
+            awaitCallees(call, () -> session.admission.requestStep(call));
+        }
+    }
+
+    private static boolean hasCommandHandler(List<CallTarget> targets) {
+        for (CallTarget target : targets) {
+            if (!target.queryHandler()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void finish(Call call, CallOutput output) {
+        abortExecution(call);
+        call.deadlineMillis = Call.NO_DEADLINE;
+        if (call.queryHandler && call.origin instanceof IncomingCalls.Caller caller) {
+            awaitDurable(call, call.writePosition, () -> replyEarly(call, caller, output));
+        } else {
+            awaitConfirmed(call, () -> end(call, output));
+        }
+    }
+
+    private void replyEarly(Call call, IncomingCalls.Caller caller, CallOutput output) {
+        if (call.unconfirmedCalleeCount > 0 || !session.stream.isDurable(call.readPosition)) {
+            caller.reply(call, output, false);
+            call.replied = true;
+        }
+        awaitConfirmed(call, () -> end(call, call.replied ? IncomingCalls.CONFIRMED : output));
+    }
+
+    /** Runs {@code action} when all that the call has read, here or through its callees, is durable. */
+    private void awaitConfirmed(Call call, Runnable action) {
+        awaitDurable(call, Math.max(call.writePosition, call.readPosition), () -> awaitCallees(call, action));
+    }
+
+    private void awaitDurable(Call call, long position, Runnable action) {
+        if (session.stream.isDurable(position)) {
+            action.run();
+            return;
+        }
+        call.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
+        session.stream.awaitDurable(position, () -> {
+            if (!call.hasEnded()) {
+                call.deadlineMillis = Call.NO_DEADLINE;
+                action.run();
+            }
+        });
+    }
+
+    private static void awaitCallees(Call call, Runnable action) {
+        if (call.unconfirmedCalleeCount == 0) {
+            action.run();
+        } else {
+            call.onCalleesConfirmed = action;
+        }
+    }
+
+    void onCalleeConfirmed(Call call) {
+        Runnable action = call.onCalleesConfirmed;
+        if (--call.unconfirmedCalleeCount == 0 && action != null && !call.hasEnded()) {
+            call.onCalleesConfirmed = null;
+            action.run();
+        }
+    }
+
+    /** Starts a query again at its root, in {@code epoch} or later. */
+    void restartQuery(Call call, int epoch) {
+        call.requiredEpoch = Math.max(call.requiredEpoch, epoch);
+        if (!call.isRoot()) {
+            abort(call, Outcome.REQUEST_UNDONE, "the query restarts");
+        } else if (!call.hasEnded()) {
+            context.count(Counter.QUERY_RESTARTS);
+            Call next = new Call(call.origin, call.request, Call.NO_EPOCH, "", call.key, call.handler, call.input, true);
+            next.requiredEpoch = call.requiredEpoch;
+            next.pausedMillis = call.pausedMillis;
+            remove(call);
+            startRoot(next);
+        }
+    }
+
+    void abortUndone(Call call) {
+        if (!call.hasEnded()) {
+            context.count(Counter.CALLS_UNDONE);
+            abort(call, Outcome.REQUEST_UNDONE, "a repair has undone request " + Ids.formatRequestId(call.request.id()));
+        }
+    }
+
+    void abort(Call call, Outcome outcome, String message) {
+        abort(call, CallOutput.createFailure(outcome, message));
+    }
+
+    /** An abort reveals nothing that the call has read, so its response waits for nothing. */
+    private void abort(Call call, CallOutput output) {
+        if (!call.hasEnded()) {
+            session.holds.endHold(call, context.getMonotonicMillis());
+            end(call, output);
+        }
+    }
+
+    void abortAll(String reason) {
+        while (!calls.isEmpty()) {
+            abort(calls.getLast(), Outcome.UNAVAILABLE, reason);
+        }
+    }
+
+    private void end(Call call, CallOutput output) {
+        remove(call);
+        call.origin.respond(call, output);
+    }
+
+    private void remove(Call call) {
+        call.state = Call.State.ENDED;
+        Call last = calls.removeLast();
+        if (call.index < calls.size()) {
+            last.index = call.index;
+            calls.set(call.index, last);
+        }
+        ActiveStep step = call.step;
+        if (step != null) {
+            step.close();
+            session.admission.releaseStep(step);
+        }
+        abortExecution(call);
+    }
+
+    private static void abortExecution(Call call) {
+        Execution execution = call.execution;
+        if (execution != null) {
+            call.execution = null;
+            execution.abort();
+        }
+    }
+
+    /** Fails the calls whose deadlines have passed, and tells the callers of other long calls to keep waiting. */
+    void checkDeadlines(long nowMillis) {
+        boolean fenced = session.repair.isHoldingCommands();
+        for (Call call : List.copyOf(calls)) {
+            ActiveStep step = call.step;
+            if (call.hasEnded()) {
+                continue;
+            }
+            if (nowMillis >= call.deadlineMillis
+                    || (fenced && !call.query && step != null && nowMillis - step.startMillis >= FENCED_STEP_TIMEOUT_MILLIS)) {
+                context.count(Counter.CALLS_TIMED_OUT);
+                session.holds.addTimeout(call);
+                abort(call, Outcome.UNAVAILABLE, "a call on " + context.info.getName() + " timed out " + describeWait(call));
+            } else if (call.keepAliveMillis == 0) {
+                call.keepAliveMillis = nowMillis + timeoutMillis / 4;
+            } else if (nowMillis >= call.keepAliveMillis) {
+                call.keepAliveMillis = nowMillis + timeoutMillis / 4;
+                call.origin.keepAlive();
+            }
+        }
+    }
+
+    private static String describeWait(Call call) {
+        return switch (call.state) {
+            case ADMITTING -> call.heldSinceMillis == Call.NOT_HELD ? "before its next step" : "behind a repair's fence";
+            case RUNNING -> "in a step that did not end";
+            case WAITING, ENDED -> "waiting for the log";
+        };
+    }
+}

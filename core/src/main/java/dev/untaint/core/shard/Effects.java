@@ -1,0 +1,147 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects that this shard has emitted and not executed. Each is attempted once its step is durable and it is due,
+ * and again, with backoff, until it succeeds. Its attempt record is durable before the first attempt starts, so after
+ * a crash an effect without one has certainly not reached the outside world.
+ */
+final class Effects {
+    static final int MAX_CONCURRENT_ATTEMPTS = 64;
+
+    private static final long FIRST_BACKOFF_MILLIS = 100;
+    private static final long MAX_BACKOFF_MILLIS = 10_000;
+
+    /** What a repair finds of an effect. */
+    enum State {
+        NOT_ATTEMPTED,
+        ATTEMPTING,
+        /** An attempt has started, and no success is recorded. */
+        ATTEMPTED,
+        EXECUTED
+    }
+
+    private static final class Entry {
+        final Op.Emit emit;
+        State state = State.NOT_ATTEMPTED;
+        long dueMillis;
+        int failureCount;
+        @Nullable Runnable onAttemptEnded;
+
+        Entry(Op.Emit emit) {
+            this.emit = emit;
+            dueMillis = Ids.getTimeMillis(emit.effectId()) + emit.delayMillis();
+        }
+    }
+
+    private final Session session;
+    private final ShardContext context;
+    private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
+    private final PriorityQueue<Entry> waiting = new PriorityQueue<>(
+            Comparator.<Entry>comparingLong(entry -> entry.dueMillis).thenComparingLong(entry -> entry.emit.effectId()));
+    private long payloadBytes;
+    private int attemptCount;
+    private long lastExecutionPosition;
+
+    Effects(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    static long getBackoffMillis(int failureCount) {
+        return Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failureCount - 1, Short.SIZE));
+    }
+
+    int getPendingCount() {
+        return entries.size();
+    }
+
+    long getLastExecutionPosition() {
+        return lastExecutionPosition;
+    }
+
+    boolean hasRunningAttempts() {
+        return attemptCount > 0;
+    }
+
+    boolean isSaturated() {
+        return OutboxLimits.isSaturated(attemptCount >= MAX_CONCURRENT_ATTEMPTS ? waiting.size() : 0, entries.size(), payloadBytes);
+    }
+
+    void restore(RecoveredState state) {
+        state.effects().values().forEach(emit -> add(emit, 0));
+        state.attemptedEffectIds().forEach(effectId -> entries.get(effectId.longValue()).state = State.ATTEMPTED);
+    }
+
+    /** Adds an emit of the step at {@code position}. */
+    void add(Op.Emit emit, long position) {
+        Entry entry = new Entry(emit);
+        entries.put(emit.effectId(), entry);
+        payloadBytes += emit.payload().length;
+        session.stream.runWhenDurable(position, () -> {
+            waiting.add(entry);
+            startAttempts();
+        });
+    }
+
+    /** {@code effectId} must have been emitted on this shard, and not be resolved. */
+    State getState(long effectId) {
+        Entry entry = entries.get(effectId);
+        return entry == null ? State.EXECUTED : entry.state;
+    }
+
+    /** Runs {@code action} when the running attempt of {@code effectId} ends. */
+    void awaitAttempt(long effectId, Runnable action) {
+        entries.get(effectId).onAttemptEnded = action;
+    }
+
+    void remove(long effectId) {
+        Entry entry = entries.remove(effectId);
+        if (entry != null) {
+            payloadBytes -= entry.emit.payload().length;
+        }
+    }
+
+    void startAttempts() {
+        if (waiting.isEmpty() || !session.isDispatching(context.getMonotonicMillis()) || session.repair.isHoldingCommands()) {
+            return;
+        }
+        long dueClockMillis = context.getDueClockMillis();
+        while (attemptCount < MAX_CONCURRENT_ATTEMPTS && !waiting.isEmpty() && waiting.element().dueMillis <= dueClockMillis) {
+            Entry entry = waiting.remove();
+            long effectId = entry.emit.effectId();
+            if (entries.containsKey(effectId) && !session.repair.isMemberEffect(effectId)) {
+                long position = entry.state == State.NOT_ATTEMPTED ? session.stream.append(new StreamRecord.EffectAttempted(effectId)) : 0;
+                entry.state = State.ATTEMPTING;
+                attemptCount++;
+                session.stream.awaitDurable(position, () -> context.code.executeEffect(
+                        effectId, entry.emit.type(), entry.emit.payload(), session.guard(succeeded -> endAttempt(entry, succeeded))));
+            }
+        }
+    }
+
+    private void endAttempt(Entry entry, boolean succeeded) {
+        long effectId = entry.emit.effectId();
+        attemptCount--;
+        entry.state = State.ATTEMPTED;
+        context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
+        if (!succeeded) {
+            entry.dueMillis = context.getDueClockMillis() + getBackoffMillis(++entry.failureCount);
+            waiting.add(entry);
+        } else if (entries.containsKey(effectId)) {
+            lastExecutionPosition = session.stream.append(new StreamRecord.EffectExecuted(effectId));
+            remove(effectId);
+        }
+        if (entry.onAttemptEnded != null) {
+            entry.onAttemptEnded.run();
+        }
+        startAttempts();
+    }
+}

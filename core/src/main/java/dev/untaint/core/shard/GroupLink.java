@@ -1,0 +1,47 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.cluster.Network;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.StreamMessage;
+
+/** Tracks which replica leads the shard's log group, and sends to it. */
+final class GroupLink {
+    private final Network network;
+    private final int group;
+    private int leaderReplica;
+    private long term;
+
+    GroupLink(Network network, int group) {
+        this.network = network;
+        this.group = group;
+    }
+
+    void send(StreamMessage.FromShard message) {
+        network.send(NodeIds.ofLogNode(group, leaderReplica), message);
+    }
+
+    void sendToAll(StreamMessage.FromShard message) {
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            network.send(NodeIds.ofLogNode(group, replica), message);
+        }
+    }
+
+    boolean isLeader(int nodeId) {
+        return nodeId == NodeIds.ofLogNode(group, leaderReplica);
+    }
+
+    /** Notes that {@code nodeId} spoke as the leader of {@code senderTerm}. Returns whether that is a change. */
+    boolean followLeader(int nodeId, long senderTerm) {
+        if (senderTerm < term || (senderTerm == term && isLeader(nodeId))) {
+            return false;
+        }
+        term = senderTerm;
+        leaderReplica = NodeIds.getReplica(nodeId);
+        return true;
+    }
+
+    /** Turns to {@code suggestedReplica}, or to the next replica if that is negative. */
+    void changeLeader(int suggestedReplica) {
+        leaderReplica = (suggestedReplica >= 0 ? suggestedReplica : leaderReplica + 1) % NodeIds.REPLICA_COUNT;
+    }
+}

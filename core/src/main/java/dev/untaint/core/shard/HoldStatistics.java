@@ -1,0 +1,66 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Ids;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Measures how long fences hold calls, and lists the commands that timed out behind one. A crash loses both. */
+final class HoldStatistics {
+    private static final int MAX_TIMED_OUT_IDS = 1_000;
+
+    private final ShardContext context;
+    private final LongArrayList timedOutIds = new LongArrayList();
+    private long longestMillis;
+    /** The holds for the repair that has not been activated yet, including its aborted attempts. */
+    private long longestPendingMillis;
+
+    private long activationMillis = Long.MIN_VALUE;
+
+    HoldStatistics(ShardContext context) {
+        this.context = context;
+    }
+
+    /** Returns the longest hold of the last activated repair. */
+    long getLongestMillis() {
+        return longestMillis;
+    }
+
+    void beginHold(Call call, long nowMillis) {
+        if (call.heldSinceMillis == Call.NOT_HELD) {
+            call.heldSinceMillis = nowMillis;
+            context.count(Counter.CALLS_HELD);
+        }
+    }
+
+    /** A hold ends when the call's step starts, so it includes the lookup. */
+    void endHold(Call call, long nowMillis) {
+        if (call.heldSinceMillis == Call.NOT_HELD) {
+            return;
+        }
+        long heldMillis = nowMillis - call.heldSinceMillis;
+        if (call.heldSinceMillis <= activationMillis) {
+            longestMillis = Math.max(longestMillis, heldMillis);
+        } else {
+            longestPendingMillis = Math.max(longestPendingMillis, heldMillis);
+        }
+        call.pausedMillis += heldMillis;
+        call.heldSinceMillis = Call.NOT_HELD;
+    }
+
+    void onActivation() {
+        activationMillis = context.getMonotonicMillis();
+        longestMillis = longestPendingMillis;
+        longestPendingMillis = 0;
+    }
+
+    void addTimeout(Call call) {
+        if (call.heldSinceMillis != Call.NOT_HELD && call.request.id() != Ids.NONE && timedOutIds.size() < MAX_TIMED_OUT_IDS) {
+            timedOutIds.add(call.request.id());
+        }
+    }
+
+    long[] takeTimedOutRequestIds() {
+        long[] ids = timedOutIds.toLongArray();
+        timedOutIds.clear();
+        return ids;
+    }
+}

@@ -1,0 +1,168 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Takes clients' requests: validates them, forwards them to the owner of their key, and sheds load. This is the only
+ * place that refuses work with {@code OVERLOADED}; what an admitted request causes waits instead.
+ */
+final class Ingress {
+    /** The bounds behind the adaptive limits, for stalls in which nothing completes. Forwarded requests count too. */
+    private static final int MAX_REQUESTS = 10_000;
+
+    private static final long MAX_INPUT_BYTES = 64 << 20;
+
+    private final class ForwardedRequest extends PendingReplies.Entry {
+        final int inputBytes;
+        final Consumer<IngressResponse> onResponse;
+
+        ForwardedRequest(int nodeId, int inputBytes, Consumer<IngressResponse> onResponse) {
+            super(nodeId);
+            this.inputBytes = inputBytes;
+            this.onResponse = onResponse;
+        }
+
+        void respond(IngressResponse response) {
+            countRequest(-1, inputBytes);
+            onResponse.accept(response);
+        }
+
+        @Override
+        void fail(String reason) {
+            respond(IngressResponse.createFailure(Outcome.UNAVAILABLE, reason));
+        }
+    }
+
+    private final class Client implements Origin {
+        final ConcurrencyLimiter limiter;
+        final Consumer<IngressResponse> onResponse;
+        final Runnable onKeepAlive;
+        final long startMillis = context.getMonotonicMillis();
+
+        Client(ConcurrencyLimiter limiter, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+            this.limiter = limiter;
+            this.onResponse = onResponse;
+            this.onKeepAlive = onKeepAlive;
+        }
+
+        @Override
+        public void respond(Call call, CallOutput output) {
+            countRequest(-1, call.input.length);
+            limiter.release(Math.max(0, context.getMonotonicMillis() - startMillis - call.pausedMillis), call.saturated);
+            int epoch = call.epoch == Call.NO_EPOCH ? session.repair.getEpoch() : call.epoch;
+            onResponse.accept(new IngressResponse(output, call.request.id(), epoch, call.underRepair));
+        }
+
+        @Override
+        public void keepAlive() {
+            onKeepAlive.run();
+        }
+    }
+
+    private final Session session;
+    private final ShardContext context;
+    private final Map<String, ConcurrencyLimiter> limiters = new LinkedHashMap<>();
+    private int requestCount;
+    private long inputBytes;
+    private long windowEndMillis;
+
+    Ingress(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {
+        accept(request, onResponse, () -> {});
+    }
+
+    void onForward(int senderNodeId, CallMessage.Forward forward) {
+        accept(
+                new IngressRequest(forward.key(), forward.handler(), forward.principal(), forward.traceId(), forward.input()),
+                response -> session.send(senderNodeId, new CallMessage.ForwardReply(
+                        forward.callId(), response.output().outcome(), response.requestId(), response.epoch(),
+                        response.underRepair(), response.output().body())),
+                () -> session.send(senderNodeId, new CallMessage.KeepAlive(forward.callId())));
+    }
+
+    void onForwardReply(CallMessage.ForwardReply reply) {
+        if (session.pendingReplies.remove(reply.callId()) instanceof ForwardedRequest request) {
+            request.respond(new IngressResponse(
+                    new CallOutput(reply.outcome(), reply.body()), reply.requestId(), reply.epoch(), reply.underRepair()));
+        }
+    }
+
+    void onTick(long nowMillis) {
+        if (nowMillis >= windowEndMillis) {
+            windowEndMillis = nowMillis + ConcurrencyLimiter.WINDOW_MILLIS;
+            limiters.values().forEach(limiter -> limiter.endWindow(nowMillis));
+        }
+    }
+
+    private void accept(IngressRequest request, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+        ShardInfo owner;
+        HandlerInfo handler;
+        try {
+            owner = OutgoingCalls.findOwner(context, context.info.service(), request.key(), request.handler(), request.input());
+            context.options.limits().checkName("principal", request.principal());
+            handler = findPublicHandler(request.handler());
+        } catch (StepException error) {
+            onResponse.accept(new IngressResponse(error.toOutput(), Ids.NONE, 0, false));
+            return;
+        }
+        if (session.isDraining()) {
+            onResponse.accept(IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
+        } else if (requestCount >= MAX_REQUESTS || inputBytes >= MAX_INPUT_BYTES) {
+            refuse(onResponse, "too many requests in progress");
+        } else if (owner.id() == context.info.id()) {
+            admit(request, handler, onResponse, onKeepAlive);
+        } else {
+            context.count(Counter.REQUESTS_FORWARDED);
+            countRequest(1, request.input().length);
+            long callId = session.pendingReplies.add(new ForwardedRequest(owner.id(), request.input().length, onResponse));
+            session.send(owner.id(), new CallMessage.Forward(
+                    callId, request.key(), request.handler(), request.principal(), request.traceId(), request.input()));
+        }
+    }
+
+    private HandlerInfo findPublicHandler(String name) {
+        HandlerInfo handler = context.code.findHandler(name);
+        if (handler == null || !handler.exposed()) {
+            throw new StepException(Outcome.INVALID_REQUEST, "service " + context.info.service() + " has no public handler " + name);
+        }
+        return handler;
+    }
+
+    private void admit(IngressRequest request, HandlerInfo handler, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+        String saturation = handler.query() ? null : session.findSaturation();
+        ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
+        if (saturation != null) {
+            refuse(onResponse, saturation);
+        } else if (!limiter.tryAcquire()) {
+            refuse(onResponse, "more requests than it can complete in time");
+        } else {
+            context.count(Counter.REQUESTS_ADMITTED);
+            countRequest(1, request.input().length);
+            RequestInfo info = new RequestInfo(Ids.NONE, Ids.NONE, request.principal(), request.traceId());
+            Client client = new Client(limiter, onResponse, onKeepAlive);
+            session.calls.startRoot(
+                    new Call(client, info, Call.NO_EPOCH, "", request.key(), request.handler(), request.input(), handler.query()));
+        }
+    }
+
+    private void refuse(Consumer<IngressResponse> onResponse, String reason) {
+        context.count(Counter.REQUESTS_OVERLOADED);
+        onResponse.accept(IngressResponse.createFailure(Outcome.OVERLOADED, context.info.getName() + " has " + reason));
+    }
+
+    private void countRequest(int change, int bytes) {
+        requestCount += change;
+        inputBytes += (long) change * bytes;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.untaint.core.shard;
+
+import java.util.LinkedHashMap;
+
+/** The keys in memory. Beyond its size, it evicts the least recently used that are unlocked and fully in the store. */
+final class KeyCache {
+    private static final int MAX_SKIPPED_KEYS = 4;
+
+    private final ShardContext context;
+    private final StoreWriter storeWriter;
+    private final LinkedHashMap<String, KeyState> keys = new LinkedHashMap<>(1024, 0.75f, true);
+    private long bytes;
+
+    KeyCache(ShardContext context, StoreWriter storeWriter) {
+        this.context = context;
+        this.storeWriter = storeWriter;
+    }
+
+    long getBytes() {
+        return bytes;
+    }
+
+    boolean contains(String key) {
+        return keys.containsKey(key);
+    }
+
+    /** The result stays valid while it is locked, or until the next {@link #updateSize}. */
+    KeyState getState(String key) {
+        KeyState state = keys.get(key);
+        if (state == null) {
+            context.count(Counter.CACHE_MISSES);
+            state = new KeyState(key, context.store);
+            keys.put(key, state);
+        }
+        return state;
+    }
+
+    /** Adds a state that was loaded elsewhere, and returns the one that is cached. */
+    KeyState adopt(KeyState loaded) {
+        KeyState cached = keys.get(loaded.key);
+        if (cached != null) {
+            return cached;
+        }
+        keys.put(loaded.key, loaded);
+        return loaded;
+    }
+
+    /** Counts the growth of an unlocked key, and evicts. */
+    void updateSize(KeyState state) {
+        long appliedPosition = storeWriter.getAppliedPosition();
+        if (state.getBytes() > context.options.cacheBytes() / 2) {
+            state.trim(appliedPosition);
+        }
+        bytes += state.getBytes() - state.accountedBytes;
+        state.accountedBytes = state.getBytes();
+        int skippedCount = 0;
+        while (bytes > context.options.cacheBytes() && skippedCount < MAX_SKIPPED_KEYS) {
+            KeyState eldest = keys.pollFirstEntry().getValue();
+            if (eldest.locked || !eldest.lockWaiters.isEmpty() || !eldest.isStored(appliedPosition)) {
+                keys.put(eldest.key, eldest);
+                skippedCount++;
+            } else {
+                bytes -= eldest.accountedBytes;
+            }
+        }
+    }
+}

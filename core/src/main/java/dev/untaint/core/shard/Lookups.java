@@ -1,0 +1,78 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.RequestInfo;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Asks the group, in batches, whether commands of an older epoch were undone. A batch is resent until it is answered. */
+final class Lookups {
+    private static final int MAX_BATCH_ITEMS = 1_024;
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
+    private static final long RESEND_MILLIS = 200;
+
+    /** Gets the verdict of the repairs up to {@code epoch}. */
+    interface Listener {
+        void onResult(boolean undone, int epoch);
+    }
+
+    private record Item(StreamMessage.LookupItem item, Listener listener) {}
+
+    private record Batch(StreamMessage.Lookup message, List<Item> items) {}
+
+    private final Session session;
+    private final ShardContext context;
+    private final ArrayDeque<Item> unsent = new ArrayDeque<>();
+    private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
+    private long resendMillis;
+
+    Lookups(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    void add(RequestInfo request, int epoch, Listener listener) {
+        unsent.add(new Item(new StreamMessage.LookupItem(request, epoch), listener));
+        if (unsent.size() == 1) {
+            session.schedule(0, this::sendBatches);
+        }
+    }
+
+    void onResult(StreamMessage.LookupResult result) {
+        Batch batch = inFlight.remove(result.lookupId());
+        if (batch != null) {
+            LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
+            for (Item item : batch.items()) {
+                item.listener().onResult(undoneIds.contains(item.item().request().id()), batch.message().epoch());
+            }
+            sendBatches();
+        }
+    }
+
+    void onTick(long nowMillis) {
+        if (nowMillis >= resendMillis) {
+            resendMillis = nowMillis + RESEND_MILLIS;
+            inFlight.values().forEach(batch -> context.group.send(batch.message()));
+        }
+    }
+
+    private void sendBatches() {
+        while (!unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
+            List<Item> items = new ArrayList<>();
+            while (!unsent.isEmpty() && items.size() < MAX_BATCH_ITEMS) {
+                items.add(unsent.removeFirst());
+            }
+            StreamMessage.Lookup message = new StreamMessage.Lookup(
+                    context.createMessageId(), session.repair.getEpoch(), items.stream().map(Item::item).toList());
+            if (inFlight.isEmpty()) {
+                resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
+            }
+            inFlight.put(message.lookupId(), new Batch(message, items));
+            context.group.send(message);
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package dev.untaint.core.shard;
+
+/** Who waits for a call. */
+interface Origin {
+    /** Called once, when the output may leave the process. */
+    void respond(Call call, CallOutput output);
+
+    /** Called periodically while a call takes long. */
+    void keepAlive();
+}

@@ -1,0 +1,163 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Outcome;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sends a step's calls, each at most once, and resumes the caller when all have ended. */
+final class OutgoingCalls {
+    /** The calls of one step. */
+    private static final class Join {
+        final Call caller;
+        final CallOutput[] outputs;
+        final long pausedMillisBefore;
+        int pendingCount;
+
+        Join(Call caller, int callCount) {
+            this.caller = caller;
+            outputs = new CallOutput[callCount];
+            pausedMillisBefore = caller.pausedMillis;
+            pendingCount = callCount;
+        }
+    }
+
+    /** One call. It stays pending until it has both a reply and a confirmation. */
+    private final class Callee extends PendingReplies.Entry {
+        final Join join;
+        final int index;
+        boolean replied;
+        boolean confirmed;
+
+        Callee(int nodeId, Join join, int index) {
+            super(nodeId);
+            this.join = join;
+            this.index = index;
+        }
+
+        @Override
+        void fail(String reason) {
+            if (replied) {
+                // The caller has used values whose read records may be lost, so it must never write or succeed.
+                session.calls.abort(join.caller, Outcome.UNAVAILABLE, reason);
+            } else {
+                complete(join, index, CallOutput.createFailure(Outcome.UNAVAILABLE, reason));
+            }
+        }
+    }
+
+    private final Session session;
+    private final ShardContext context;
+
+    OutgoingCalls(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    /** Checks the target of a call, a child request or a client's request, and throws {@link StepException}. Thread-safe. */
+    static ShardInfo findOwner(ShardContext context, String service, String key, String handler, byte[] input) {
+        Limits limits = context.options.limits();
+        limits.checkName("key", key);
+        limits.checkName("handler name", handler);
+        limits.checkInput("input", input);
+        ShardInfo owner = context.topology.findOwner(service, key);
+        if (owner == null) {
+            limits.checkName("service name", service);
+            throw new StepException(Outcome.INVALID_REQUEST, "unknown service " + service);
+        }
+        return owner;
+    }
+
+    void dispatch(Call caller, List<CallTarget> targets) {
+        Join join = new Join(caller, targets.size());
+        caller.callCount += targets.size();
+        if (targets.isEmpty()) {
+            resumeCaller(join);
+        }
+        for (int index = 0; index < targets.size(); index++) {
+            int calleeIndex = caller.nextCalleeIndex++;
+            try {
+                invoke(join, index, targets.get(index), caller.isRoot() ? Integer.toString(calleeIndex) : caller.path + "." + calleeIndex);
+            } catch (StepException error) {
+                complete(join, index, error.toOutput());
+            }
+        }
+    }
+
+    private void invoke(Join join, int index, CallTarget target, String path) {
+        Call caller = join.caller;
+        Limits limits = context.options.limits();
+        int callBudget = caller.callBudget - caller.callCount;
+        Limits.check("call count", (long) limits.maxCallsPerRequest() - callBudget, "max_calls_per_request", limits.maxCallsPerRequest());
+        Limits.check("call depth", caller.getDepth() + 1L, "max_call_depth", limits.maxCallDepth());
+        if (caller.queryHandler && !target.queryHandler()) {
+            throw new StepException(Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
+        }
+        int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input()).id();
+        long callId = session.pendingReplies.add(new Callee(nodeId, join, index));
+        session.send(nodeId, new CallMessage.Invoke(
+                callId, caller.request, caller.epoch, path, target.key(), target.handler(), target.queryHandler(), target.input(), callBudget));
+    }
+
+    void onReply(CallMessage.Reply reply) {
+        if (!(session.pendingReplies.find(reply.callId()) instanceof Callee callee) || callee.replied) {
+            return;
+        }
+        Call caller = callee.join.caller;
+        callee.replied = true;
+        if (reply.confirmed() || callee.confirmed) {
+            session.pendingReplies.remove(reply.callId());
+        } else {
+            caller.unconfirmedCalleeCount++;
+        }
+        caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
+        caller.callCount += reply.callCount();
+        caller.underRepair |= reply.underRepair();
+        caller.saturated |= reply.saturated();
+        caller.pausedMillis = Math.max(caller.pausedMillis, callee.join.pausedMillisBefore + reply.pausedMillis());
+        if (reply.outcome() != Outcome.REQUEST_UNDONE) {
+            complete(callee.join, callee.index, new CallOutput(reply.outcome(), reply.body()));
+        } else if (caller.query) {
+            session.calls.restartQuery(caller, reply.epoch());
+        } else {
+            session.calls.abortUndone(caller);
+        }
+    }
+
+    void onConfirm(CallMessage.Confirm confirm) {
+        for (long callId : confirm.callIds()) {
+            if (!(session.pendingReplies.find(callId) instanceof Callee callee)) {
+                continue;
+            }
+            if (!confirm.durable()) {
+                session.pendingReplies.remove(callId);
+                callee.fail(context.topology.getShard(callee.nodeId).getName() + " could not make its reads durable");
+            } else if (callee.replied) {
+                session.pendingReplies.remove(callId);
+                session.calls.onCalleeConfirmed(callee.join.caller);
+            } else {
+                callee.confirmed = true;
+            }
+        }
+    }
+
+    private void complete(Join join, int index, CallOutput output) {
+        join.outputs[index] = output;
+        if (--join.pendingCount == 0) {
+            resumeCaller(join);
+        }
+    }
+
+    private void resumeCaller(Join join) {
+        Call caller = join.caller;
+        if (caller.callCount > caller.callBudget && Arrays.stream(join.outputs).allMatch(output -> output.outcome() == Outcome.OK)) {
+            // Parallel branches each had the whole budget, so only their sum shows the excess.
+            Arrays.fill(join.outputs, CallOutput.createFailure(
+                    Outcome.INVALID_REQUEST,
+                    "call count exceeds the limit max_calls_per_request: " + context.options.limits().maxCallsPerRequest()));
+        }
+        caller.callOutputs = Arrays.asList(join.outputs);
+        session.admission.requestStep(caller);
+    }
+}

@@ -1,0 +1,225 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.Commit;
+import dev.untaint.core.message.StreamMessage.Feed;
+import dev.untaint.core.message.StreamMessage.ShardDirective;
+import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the group's directives: stages the feed, holds the fence, activates committed repairs in order, and reports.
+ *
+ * <p>Only a directive lifts a fence or activates an epoch; neither a timeout nor another shard's message does. After a
+ * crash the shard serves nothing until it has caught up with a directive.
+ *
+ * <p>Always {@code finishedEpoch <= loadedEpoch <= epoch <= finishedEpoch + 1}. The epoch is ahead of the loaded one
+ * only after a restart in mid-sweep, until the new feed is complete.
+ */
+final class RepairFollower {
+    private final Session session;
+    private final ShardContext context;
+
+    private @Nullable ShardDirective directive;
+    private @Nullable Stamp feedId;
+    private StagedFeed feed;
+    private @Nullable RepairWork work;
+    private @Nullable Stamp reachedFence;
+    private long fencePosition;
+
+    private int epoch;
+    private int loadedEpoch;
+    private int finishedEpoch;
+    private long changedFields;
+    private long progress;
+
+    private boolean caughtUp;
+    /** The feed may lack compensations that another shard has already made visible. */
+    private boolean feedRestarted;
+
+    private long statusSequence;
+    private boolean statusScheduled;
+
+    RepairFollower(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+        feed = new StagedFeed(context.code);
+    }
+
+    int getEpoch() {
+        return epoch;
+    }
+
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** Effects are held together with commands. */
+    boolean isHoldingCommands() {
+        return directive != null && (directive.fence() != null || directive.epoch() > loadedEpoch);
+    }
+
+    boolean isUnderRepair(String key, List<Op> reads) {
+        return feedRestarted || feed.isObserved(key, reads);
+    }
+
+    boolean isMemberEffect(long effectId) {
+        return work != null && work.resolver.isUnresolved(effectId);
+    }
+
+    /** Brings an unlocked key to the current epoch. Returns false if that is impossible. */
+    boolean compensate(KeyState key) {
+        return work == null || work.compensations.compensate(key);
+    }
+
+    /** Returns the fields that the current repair has changed so far. */
+    long addChangedFields(int count) {
+        addProgress();
+        changedFields += count;
+        return changedFields;
+    }
+
+    void addProgress() {
+        progress++;
+    }
+
+    StreamSummary createSummary(long pendingSends, long pendingEffects) {
+        return new StreamSummary(pendingSends, pendingEffects, epoch, finishedEpoch, changedFields, session.holds.getLongestMillis());
+    }
+
+    void restore(RecoveredState state) {
+        epoch = state.epoch();
+        finishedEpoch = state.finishedEpoch();
+        loadedEpoch = finishedEpoch;
+        changedFields = state.changedFields();
+        advance();
+    }
+
+    void onDirective(ShardDirective next) {
+        if (directive != null && !next.stamp().isAfter(directive.stamp())) {
+            return;
+        }
+        Feed nextFeed = next.feed();
+        Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
+        boolean feedChanged = !Objects.equals(feedId, nextFeedId);
+        feedRestarted |= directive == null || (feedChanged && feedId != null);
+        if (feedChanged) {
+            feedId = nextFeedId;
+            feed = new StagedFeed(context.code);
+        }
+        directive = next;
+        advance();
+    }
+
+    void onChunk(StreamMessage.FeedChunk chunk) {
+        if (chunk.feedId().equals(feedId) && chunk.index() == feed.getChunkCount()) {
+            feed.addChunk(chunk.items());
+        }
+        advance();
+    }
+
+    void onCommandStepEnded() {
+        if (isHoldingCommands() && !session.admission.hasCommandSteps()) {
+            session.execute(this::advance);
+        }
+    }
+
+    void onWorkFinished() {
+        work = null;
+        finishedEpoch = loadedEpoch;
+        advance();
+    }
+
+    void onTick(long nowMillis) {
+        if (work != null) {
+            work.onTick(nowMillis);
+        }
+    }
+
+    private void advance() {
+        ShardDirective current = directive;
+        if (current == null) {
+            return;
+        }
+        boolean wasHolding = reachedFence != null || !caughtUp || current.epoch() > loadedEpoch;
+        if (session.isRecovered()) {
+            loadNextEpoch(current);
+            caughtUp |= loadedEpoch >= current.epoch();
+        }
+        updateFence(current.fence());
+        feedRestarted &= isHoldingCommands();
+        if (wasHolding && !isHoldingCommands()) {
+            session.admission.retryParkedCalls();
+            session.effects.startAttempts();
+        }
+        scheduleStatus();
+    }
+
+    private void loadNextEpoch(ShardDirective current) {
+        int next = loadedEpoch + 1;
+        if (next > current.epoch() || work != null || session.admission.hasCommandSteps()) {
+            return;
+        }
+        Feed announced = current.feed();
+        StagedFeed committed = new StagedFeed(context.code);
+        if (announced != null && announced.epoch() == next) {
+            if (announced.finalChunkCount() != feed.getChunkCount()) {
+                return;
+            }
+            committed = feed;
+            feed = new StagedFeed(context.code);
+            feedId = null;
+        }
+        Commit commit = current.commits().stream()
+                .filter(candidate -> candidate.epoch() == next)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("the directive lacks the commit of epoch " + next));
+        context.ids.skipPast(commit.selectorEndMillis());
+        if (next > epoch) {
+            epoch = next;
+            changedFields = 0;
+            session.holds.onActivation();
+            session.stream.append(new StreamRecord.Activation(next, commit.repairId()));
+        }
+        loadedEpoch = next;
+        work = new RepairWork(session, context, next, committed);
+        work.start();
+    }
+
+    private void updateFence(@Nullable Stamp fence) {
+        if (fence == null) {
+            reachedFence = null;
+        } else if (!fence.equals(reachedFence) && !session.admission.hasCommandSteps()) {
+            reachedFence = fence;
+            fencePosition = session.stream.getLastPosition();
+            session.stream.flush();
+        }
+    }
+
+    private void scheduleStatus() {
+        if (!statusScheduled) {
+            statusScheduled = true;
+            session.schedule(0, this::sendStatus);
+        }
+    }
+
+    private void sendStatus() {
+        statusScheduled = false;
+        String problem = work == null ? "" : work.compensations.getProblem();
+        context.group.send(new StreamMessage.ShardStatus(
+                session.stream.getWriterEpoch(),
+                ++statusSequence,
+                reachedFence,
+                fencePosition,
+                feedId,
+                feed.getChunkCount(),
+                loadedEpoch,
+                progress + session.recovery.getPageCount(),
+                problem.isEmpty() ? feed.getProblem() : problem));
+    }
+}

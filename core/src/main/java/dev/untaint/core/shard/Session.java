@@ -1,0 +1,227 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamSummary;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that a shard knows during one ownership of its stream, from asking for it until it is closed or released. The
+ * parts reach each other through this object. Closing it silences their timers and callbacks, so discarding the
+ * shard's memory is the same as a restart.
+ */
+final class Session {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+    private static final long DEADLINE_CHECK_MILLIS = 250;
+    /** Calls wait out a shorter outage, such as a restart or a log failover. After this long they fail at once. */
+    private static final long OUTAGE_MILLIS = 5_000;
+    /** Beyond this backlog of the log or the store, ingress refuses commands. */
+    private static final long SATURATED_BACKLOG_BYTES = 32 << 20;
+    /** Beyond this one, command steps wait. */
+    private static final long FULL_BACKLOG_BYTES = 48 << 20;
+
+    final StoreWriter storeWriter;
+    final StreamWriter stream;
+    final Recovery recovery;
+    final KeyCache cache;
+    final Ingress ingress;
+    final Admission admission;
+    final CallRunner calls;
+    final PendingReplies pendingReplies;
+    final OutgoingCalls outgoingCalls;
+    final IncomingCalls incomingCalls;
+    final QueryBuffer queryBuffer;
+    final Outbox outbox;
+    final Inbox inbox;
+    final Effects effects;
+    final Lookups lookups;
+    final RepairFollower repair;
+    final HoldStatistics holds;
+
+    private final ShardContext context;
+    private final Consumer<RuntimeException> onCorruption;
+    private long notBeforeMillis;
+    private long lastServingMillis;
+    private long deadlineCheckMillis;
+    private boolean recovered;
+    private boolean draining;
+    private boolean closed;
+
+    Session(ShardContext context, StoreWriter storeWriter, Consumer<RuntimeException> onCorruption) {
+        this.context = context;
+        this.storeWriter = storeWriter;
+        this.onCorruption = onCorruption;
+        lastServingMillis = context.getMonotonicMillis();
+        stream = new StreamWriter(this, context);
+        recovery = new Recovery(this, context);
+        cache = new KeyCache(context, storeWriter);
+        ingress = new Ingress(this, context);
+        admission = new Admission(this, context);
+        calls = new CallRunner(this, context);
+        pendingReplies = new PendingReplies(context);
+        outgoingCalls = new OutgoingCalls(this, context);
+        incomingCalls = new IncomingCalls(this, context);
+        queryBuffer = new QueryBuffer(this, context);
+        outbox = new Outbox(this, context);
+        inbox = new Inbox(this, context);
+        effects = new Effects(this, context);
+        lookups = new Lookups(this, context);
+        repair = new RepairFollower(this, context);
+        holds = new HoldStatistics(context);
+    }
+
+    /** {@code idFloorMillis} is the latest time that an id of another process may have. */
+    void open(StreamMessage.StreamOpened opened, long idFloorMillis) {
+        context.ids.setLimitMillis(0);
+        context.ids.skipPast(idFloorMillis);
+        // An id from the future could escape a selector that ends now, so the shard lets the clock catch up.
+        notBeforeMillis = context.getMonotonicMillis()
+                + Math.clamp(idFloorMillis - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS);
+        stream.open(opened.writerEpoch(), opened.endPosition());
+        recovery.start(opened.endPosition());
+    }
+
+    void onRecovered(RecoveredState state) {
+        outbox.restore(state);
+        inbox.restore(state);
+        effects.restore(state);
+        recovered = true;
+        repair.restore(state);
+    }
+
+    boolean isRecovered() {
+        return recovered;
+    }
+
+    boolean isServing(long nowMillis) {
+        return !closed && repair.isCaughtUp() && stream.hasLease(nowMillis) && nowMillis >= notBeforeMillis && context.ids.hasCapacity();
+    }
+
+    /** Returns whether the shard may start deliveries, effects and compensators. */
+    boolean isDispatching(long nowMillis) {
+        return !draining && isServing(nowMillis);
+    }
+
+    /** For a shard that is not serving: returns whether calls should fail instead of waiting. */
+    boolean isOutOfService(long nowMillis) {
+        return closed || nowMillis - lastServingMillis > OUTAGE_MILLIS;
+    }
+
+    boolean isBacklogFull() {
+        return Math.max(stream.getBacklogBytes(), storeWriter.getBacklogBytes()) >= FULL_BACKLOG_BYTES;
+    }
+
+    /** Returns why the shard needs fewer commands, or null. */
+    @Nullable String findSaturation() {
+        if (stream.getBacklogBytes() >= SATURATED_BACKLOG_BYTES) {
+            return "a backlog of records for its log";
+        } else if (storeWriter.getBacklogBytes() >= SATURATED_BACKLOG_BYTES) {
+            return "a backlog of writes for its disk, which may be full";
+        } else if (outbox.isSaturated() || outbox.hasSaturatedReceiver(context.getMonotonicMillis())) {
+            return "a backlog of child requests";
+        }
+        return effects.isSaturated() ? "a backlog of effects" : null;
+    }
+
+    @Nullable StreamSummary createSummary() {
+        return recovered ? repair.createSummary(outbox.getPendingCount(), effects.getPendingCount()) : null;
+    }
+
+    void onStoreError(@Nullable RuntimeException error) {
+        if (error != null && StoreWriter.isCorruption(error)) {
+            execute(() -> onCorruption.accept(error));
+        } else if (error != null) {
+            LOG.error("{} cannot read its store", context.info.getName(), error);
+        }
+    }
+
+    void onTick(long nowMillis) {
+        if (isServing(nowMillis)) {
+            lastServingMillis = nowMillis;
+        }
+        if (nowMillis >= deadlineCheckMillis) {
+            deadlineCheckMillis = nowMillis + DEADLINE_CHECK_MILLIS;
+            calls.checkDeadlines(nowMillis);
+            pendingReplies.checkDeadlines(nowMillis);
+        }
+        admission.retryParkedCalls();
+        ingress.onTick(nowMillis);
+        recovery.onTick(nowMillis);
+        queryBuffer.onTick(nowMillis);
+        outbox.onTick(nowMillis);
+        inbox.onTick(nowMillis);
+        effects.startAttempts();
+        lookups.onTick(nowMillis);
+        repair.onTick(nowMillis);
+        stream.onTick(nowMillis);
+    }
+
+    void onCallMessage(int senderNodeId, CallMessage message) {
+        switch (message) {
+            case CallMessage.Forward forward -> ingress.onForward(senderNodeId, forward);
+            case CallMessage.ForwardReply reply -> ingress.onForwardReply(reply);
+            case CallMessage.Invoke invoke -> incomingCalls.onInvoke(senderNodeId, invoke);
+            case CallMessage.Reply reply -> outgoingCalls.onReply(reply);
+            case CallMessage.Confirm confirm -> outgoingCalls.onConfirm(confirm);
+            case CallMessage.KeepAlive(long callId) -> pendingReplies.keepAlive(callId);
+            case CallMessage.Deliver delivery -> inbox.onDeliver(delivery);
+            case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);
+        }
+    }
+
+    /** A message to this shard stays in the process, and is neither encoded nor lost. */
+    void send(int nodeId, CallMessage message) {
+        if (nodeId == context.info.id()) {
+            execute(() -> onCallMessage(nodeId, message));
+        } else {
+            context.environment.network().send(nodeId, message);
+        }
+    }
+
+    /** Runs {@code task} after the current one, unless the session is closed by then. */
+    void execute(Runnable task) {
+        context.events.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+
+    void schedule(long delayMillis, Runnable task) {
+        context.environment.clock().schedule(delayMillis, () -> execute(task));
+    }
+
+    <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        context.environment.background().submit(task, guard(onSuccess), guard(onFailure));
+    }
+
+    /** Wraps a callback for the owner thread, as {@link #execute} does. */
+    <T> Consumer<T> guard(Consumer<T> callback) {
+        return value -> execute(() -> callback.accept(value));
+    }
+
+    /** Takes no more requests, deliveries or effects. Calls of requests that run elsewhere are still served. */
+    void drain() {
+        draining = true;
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    boolean isIdle() {
+        return calls.getCallCount() == 0 && pendingReplies.isEmpty() && !effects.hasRunningAttempts();
+    }
+
+    /** Fails everything in progress. The session then fails each new call at once. */
+    void close(String reason) {
+        closed = true;
+        draining = true;
+        calls.abortAll(context.info.getName() + " " + reason);
+        pendingReplies.failEntries(_ -> true, "had not answered when " + context.info.getName() + " " + reason);
+    }
+}

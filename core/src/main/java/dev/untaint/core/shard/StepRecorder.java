@@ -1,0 +1,124 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.QueryRead;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.store.StoredSend;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Commits a step that has ended: its record, its writes in the cache, and its sends and emits in the outboxes. */
+final class StepRecorder {
+    private final Session session;
+    private final boolean trackingEnabled;
+
+    StepRecorder(Session session, ShardContext context) {
+        this.session = session;
+        trackingEnabled = context.options.trackingEnabled();
+    }
+
+    /** {@code outcome} is present if the step is the last of its call. The key must still be locked. */
+    void commit(ActiveStep step, @Nullable Outcome outcome) {
+        Call call = step.call;
+        List<Op> ops = step.getOps();
+        if (!ops.isEmpty() && (call.query || !trackingEnabled)) {
+            call.writePosition = Math.max(call.writePosition, step.key.lastStepPosition);
+        }
+        if (!call.query) {
+            commitCommandStep(step, outcome == null || outcome == Outcome.OK ? ops : getObservations(step), outcome);
+        } else if (!ops.isEmpty() && trackingEnabled) {
+            call.underRepair |= session.repair.isUnderRepair(call.key, ops);
+            session.queryBuffer.add(new QueryRead(
+                    call.request.id(), call.request.principal(), call.epoch, call.key, session.stream.getLastPosition(), ops));
+        }
+    }
+
+    private void commitCommandStep(ActiveStep step, List<Op> stepOps, @Nullable Outcome outcome) {
+        Call call = step.call;
+        List<Op> ops = trackingEnabled ? stepOps : removeTracking(stepOps);
+        boolean first = call.isRoot() && call.stepCount == 1;
+        boolean marker = first && call.childDueMillis != 0;
+        boolean rootBoundary = trackingEnabled && call.isRoot() && (first || outcome != null);
+        if (ops.isEmpty() && !marker && !rootBoundary) {
+            return;
+        }
+        long position = session.stream.append(new StreamRecord.Step(
+                call.request,
+                call.path,
+                call.key,
+                call.handler,
+                step.getTimeMillis(),
+                call.epoch,
+                ops,
+                first && trackingEnabled ? call.input : null,
+                marker ? call.childDueMillis : 0,
+                call.isRoot() ? outcome : null));
+        // Nothing depends on a record that holds only the outcome, so the response does not wait for it.
+        if (first || !ops.isEmpty()) {
+            call.readPosition = position;
+        }
+        if (marker) {
+            call.markerPosition = position;
+            call.writePosition = position;
+        }
+        for (Op op : ops) {
+            switch (op) {
+                case Op.Write write -> {
+                    step.key.write(write.field(), write.after(), position);
+                    step.key.lastStepPosition = position;
+                }
+                case Op.Send send -> session.outbox.add(new StoredSend(call.request, call.epoch, send), position);
+                case Op.Emit emit -> session.effects.add(emit, position);
+                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {
+                    continue;
+                }
+            }
+            call.writePosition = position;
+        }
+    }
+
+    /**
+     * Returns what a failed step observed of the state before it. An add counts as a get, and so does a read that
+     * followed an operation. What followed the step's own set or delete observed nothing.
+     */
+    private static List<Op> getObservations(ActiveStep step) {
+        List<Op> observations = new ArrayList<>();
+        Set<String> replacedFields = new HashSet<>();
+        Set<String> addedFields = new HashSet<>();
+        Set<String> appliedFields = new HashSet<>();
+        for (Op op : step.getOps()) {
+            switch (op) {
+                case Op.Put put -> replacedFields.add(put.field());
+                case Op.Apply apply -> appliedFields.add(apply.field());
+                case Op.FieldOp read when replacedFields.contains(read.field()) || addedFields.contains(read.field()) -> {}
+                case Op.Add add -> {
+                    addedFields.add(add.field());
+                    observations.add(new Op.Get(add.field(), step.key.getVersion(add.field())));
+                }
+                case Op.AtLeast read when appliedFields.contains(read.field()) ->
+                    observations.add(new Op.Get(read.field(), step.key.getVersion(read.field())));
+                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> observations.add(op);
+                case Op.Send _, Op.Emit _ -> {}
+            }
+        }
+        return observations;
+    }
+
+    /** Keeps only what the store needs. */
+    private static List<Op> removeTracking(List<Op> ops) {
+        List<Op> outputs = new ArrayList<>();
+        for (Op op : ops) {
+            if (op instanceof Op.Write write) {
+                outputs.add(new Op.Put(write.field(), Value.ABSENT, write.after()));
+            } else if (op instanceof Op.Send || op instanceof Op.Emit) {
+                outputs.add(op);
+            }
+        }
+        return outputs;
+    }
+}
