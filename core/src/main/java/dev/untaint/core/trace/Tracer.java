@@ -94,13 +94,17 @@ public final class Tracer {
 
     private boolean isIdle(TraceInput input) {
         return receivedBatches.isEmpty()
-                && context.members.getPendingCount() == 0
+                && getLoadableCount() == 0
                 && !needsMarkedSearch()
                 && context.endOffset >= input.endOffset()
                 && partitions.getFirstOffset() == FieldQueue.EMPTY;
     }
 
-    /** The search waits for the first end offset, so that the history before it is never scanned. */
+    private int getLoadableCount() {
+        return context.endOffset > 0 ? context.members.getPendingCount() : 0;
+    }
+
+    /** The search and the members wait for the first end offset, so that the history before it is never scanned. */
     private boolean needsMarkedSearch() {
         return context.endOffset > 0 && !markedSearch.isComplete();
     }
@@ -110,12 +114,12 @@ public final class Tracer {
         if (needsMarkedSearch()) {
             return markedSearch.searchPage();
         }
-        if (!receivedBatches.isEmpty() && context.members.getPendingCount() < batchSize) {
+        if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
             MemberBatch batch = receivedBatches.removeFirst();
             context.members.addReceived(batch);
             return batch.size() / 4 + 1;
         }
-        if (context.members.getPendingCount() > 0) {
+        if (getLoadableCount() > 0) {
             return memberLoader.loadMembers(context.members.takePending(batchSize));
         }
         if (partitions.getFirstOffset() != FieldQueue.EMPTY) {
