@@ -87,7 +87,7 @@ final class RepairScheduler {
                     && node.clusterClock().getMillis() - repair.createdMillis() > RepairStatus.PLAN_LIFETIME_MILLIS) {
                 proposeCommand(new MetadataCommand.Cancel(repair.id(), "the plan was not applied within 7 days"));
             } else if (run != null) {
-                advanceRun(repair, run, repair == current);
+                advanceRun(repair, run, current != null && repair.id() == current.id());
             }
             if (proposing) {
                 return;

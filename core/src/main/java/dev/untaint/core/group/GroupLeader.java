@@ -18,7 +18,9 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The leader role of a log group for one term: routes messages to sessions and runs, and reports to the coordinator. */
+/**
+ * The leader role of a log group for one term: routes messages to sessions and runs, and reports to the coordinator.
+ */
 final class GroupLeader {
     private static final long REPORT_MILLIS = 200;
 

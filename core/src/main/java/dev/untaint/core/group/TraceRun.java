@@ -153,7 +153,7 @@ final class TraceRun {
             long aliveSinceMillis = attempt == null ? roundStartMillis - ALIVE_MILLIS : Long.MIN_VALUE;
             for (ShardSession session : sessions) {
                 progress += session.getProgress();
-                if (attempt != null && !started ? !session.isFenced(attempt) : !session.isStaged(aliveSinceMillis)) {
+                if ((attempt != null && !started) ? !session.isFenced(attempt) : !session.isStaged(aliveSinceMillis)) {
                     waitingFor.add(session.describe());
                 }
             }

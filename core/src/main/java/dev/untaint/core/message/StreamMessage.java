@@ -9,7 +9,9 @@ import dev.untaint.core.repair.FeedItem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The messages between a shard and the leader of its log group. Each may be lost, reordered or duplicated. Tags 0-31. */
+/**
+ * The messages between a shard and the leader of its log group. Each may be lost, reordered or duplicated. Tags 0-31.
+ */
 public sealed interface StreamMessage extends Message {
     /** A message that a shard sends. */
     sealed interface FromShard extends StreamMessage {}

@@ -51,7 +51,9 @@ public final class Ids {
 
     /** Returns {@link #NONE} if {@code text} is not a request id. */
     public static long parseRequestId(String text) {
-        boolean valid = text.length() == 17 && text.charAt(0) == 'r' && text.chars().skip(1).allMatch(HexFormat::isHexDigit);
+        boolean valid = text.length() == 17
+                && text.charAt(0) == 'r'
+                && text.chars().skip(1).allMatch(HexFormat::isHexDigit);
         return valid ? Math.max(NONE, HexFormat.fromHexDigitsToLong(text, 1, 17)) : NONE;
     }
 }

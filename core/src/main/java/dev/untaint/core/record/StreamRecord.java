@@ -45,7 +45,10 @@ public sealed interface StreamRecord {
     @Tag(2)
     record SendCompleted(long childId, Outcome outcome) implements StreamRecord {}
 
-    /** Markers are deleted: {@code senderShardId} never again delivers a child request that was due before the watermark. */
+    /**
+     * Markers are deleted: {@code senderShardId} never again delivers a child request that was due before the
+     * watermark.
+     */
     @Tag(3)
     record MarkersExpired(int senderShardId, long watermarkMillis, long[] childIds) implements StreamRecord {}
 

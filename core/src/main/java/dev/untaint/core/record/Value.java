@@ -9,14 +9,50 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Value {
     Value ABSENT = new Absent();
 
+    boolean isAtLeast(long threshold);
+
+    /** Returns the sum, or null if the add does not apply. */
+    @Nullable Value add(long delta);
+
     @Tag(0)
-    record Absent() implements Value {}
+    record Absent() implements Value {
+        @Override
+        public boolean isAtLeast(long threshold) {
+            return 0 >= threshold;
+        }
+
+        @Override
+        public Value add(long delta) {
+            return new Int(delta);
+        }
+    }
 
     @Tag(1)
-    record Int(long value) implements Value {}
+    record Int(long value) implements Value {
+        @Override
+        public boolean isAtLeast(long threshold) {
+            return value >= threshold;
+        }
+
+        @Override
+        public @Nullable Value add(long delta) {
+            long sum = value + delta;
+            return ((value ^ sum) & (delta ^ sum)) < 0 ? null : new Int(sum);
+        }
+    }
 
     @Tag(2)
     record Bytes(byte[] value) implements Value {
+        @Override
+        public boolean isAtLeast(long threshold) {
+            return false;
+        }
+
+        @Override
+        public @Nullable Value add(long delta) {
+            return null;
+        }
+
         @Override
         public boolean equals(Object other) {
             return other instanceof Bytes bytes && Arrays.equals(value, bytes.value);
@@ -31,25 +67,5 @@ public sealed interface Value {
         public String toString() {
             return '"' + new String(value, StandardCharsets.UTF_8) + '"';
         }
-    }
-
-    default boolean isAtLeast(long threshold) {
-        return switch (this) {
-            case Absent _ -> 0 >= threshold;
-            case Int(long value) -> value >= threshold;
-            case Bytes _ -> false;
-        };
-    }
-
-    /** Returns the sum, or null if the add does not apply. */
-    default @Nullable Value add(long delta) {
-        return switch (this) {
-            case Absent _ -> new Int(delta);
-            case Int(long value) -> {
-                long sum = value + delta;
-                yield ((value ^ sum) & (delta ^ sum)) < 0 ? null : new Int(sum);
-            }
-            case Bytes _ -> null;
-        };
     }
 }

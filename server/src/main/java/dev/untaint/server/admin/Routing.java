@@ -32,7 +32,9 @@ final class Routing {
         return context -> runOnLeader(context, LeaderClient.COORDINATOR, timeout, handler);
     }
 
-    /** With the parameter {@code group}, runs {@code onGroup} on that group's leader, and otherwise {@code onCluster}. */
+    /**
+     * With the parameter {@code group}, runs {@code onGroup} on that group's leader, and otherwise {@code onCluster}.
+     */
     Handler byGroup(Duration timeout, Handler onGroup, Handler onCluster) {
         return context -> {
             String text = context.queryParam(GROUP_PARAMETER);
