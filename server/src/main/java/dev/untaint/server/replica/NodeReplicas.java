@@ -173,7 +173,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public long getHistoryBytes() {
         GroupMachine machine = group;
-        return machine == null ? 0 : machine.getHistory().getDiskBytes();
+        return machine == null ? 0 : machine.getHistory().getDiskBytes() + machine.getHistory().getUnsealedBytes();
     }
 
     /** Returns why this node is not a working member of its groups, or an empty string. */
