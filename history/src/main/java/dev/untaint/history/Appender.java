@@ -105,7 +105,8 @@ final class Appender {
 
     private void startMemTable(int requiredBytes) {
         long preferredBytes = Math.max(MIN_MEM_TABLE_BYTES, 4L * table.getUsedCapacityBytes());
-        table = new MemTable(table.getEndOffset(), (int) Math.max(requiredBytes, Math.min(preferredBytes, maxMemTableBytes)));
+        table = new MemTable(
+                table.getEndOffset(), (int) Math.max(requiredBytes, Math.min(preferredBytes, maxMemTableBytes)));
         nextBoundaryOffset = 0;
         catalog.addMemTable(table);
         sealer.wakeUp();

@@ -64,7 +64,10 @@ final class BaseStore implements AutoCloseable {
     }
 
     private static byte[] createKey(int shardId, byte[] storeKey) {
-        return ByteBuffer.allocate(Short.BYTES + storeKey.length).putShort((short) shardId).put(storeKey).array();
+        return ByteBuffer.allocate(Short.BYTES + storeKey.length)
+                .putShort((short) shardId)
+                .put(storeKey)
+                .array();
     }
 
     synchronized void restore(Path checkpointDirectory, List<Manifest.BaseFile> files) throws IOException {

@@ -124,7 +124,8 @@ final class Catalog {
 
     /** Reserves {@code files} for the caller, unless one of them is reserved or has been replaced. */
     synchronized boolean claimFiles(List<? extends HistoryFile> files) {
-        boolean available = Collections.disjoint(claimedFiles, files) && version.getFiles().containsAll(files);
+        boolean available =
+                Collections.disjoint(claimedFiles, files) && version.getFiles().containsAll(files);
         return available && claimedFiles.addAll(files);
     }
 

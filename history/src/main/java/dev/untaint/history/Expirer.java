@@ -61,7 +61,8 @@ final class Expirer {
             }
             List<Mutation> stream = mutations.computeIfAbsent(reader.getShardId(), _ -> new ArrayList<>());
             int previousCount = stream.size();
-            StoreLayout.forEachMutation(reader.getPosition(), reader.wrapRecord().decode(), stream::add);
+            StoreLayout.forEachMutation(
+                    reader.getPosition(), reader.wrapRecord().decode(), stream::add);
             if (stream.size() > previousCount) {
                 positions.put(reader.getShardId(), reader.getPosition());
             }

@@ -67,7 +67,8 @@ final class MappedFile implements AutoCloseable {
     static byte[] createFooter(long bodyBytes) {
         ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES).order(LITTLE_ENDIAN);
         footer.putLong(bodyBytes).putInt(MAGIC).putInt(FORMAT_VERSION);
-        return footer.putInt(computeChecksum(footer.array(), 0, footer.position())).array();
+        return footer.putInt(computeChecksum(footer.array(), 0, footer.position()))
+                .array();
     }
 
     static int computeChecksum(byte[] bytes, int offset, int length) {

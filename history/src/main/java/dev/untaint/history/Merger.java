@@ -29,7 +29,9 @@ final class Merger {
 
     private IndexRun mergeRuns(List<IndexRun> runs) throws IOException {
         return directory.createIndexRun(
-                runs, type -> MergingCursor.merge(runs.stream().map(run -> run.getSection(type)).toList()));
+                runs,
+                type -> MergingCursor.merge(
+                        runs.stream().map(run -> run.getSection(type)).toList()));
     }
 
     private <T extends HistoryFile> boolean merge(Class<T> type, MergePolicy policy, long limitBytes, Merge<T> merge)

@@ -20,7 +20,8 @@ final class MergingCursor implements PostingCursor {
     }
 
     static SortedPostings merge(List<IndexSection> sections) {
-        List<SectionHeader> headers = sections.stream().map(IndexSection::getHeader).toList();
+        List<SectionHeader> headers =
+                sections.stream().map(IndexSection::getHeader).toList();
         return new SortedPostings(
                 new MergingCursor(sections),
                 headers.stream().mapToLong(SectionHeader::postingCount).sum(),

@@ -37,7 +37,12 @@ final class SegmentReader implements HistoryReader {
             int maxCount,
             LongArrayList offsets) {
         lookup.setResult(offsets, maxCount, writesOnly);
-        runLookup(IndexType.get(index.ordinal()), term, Math.max(fromOffset, catalog.getStartOffset()), toOffset, offsets);
+        runLookup(
+                IndexType.get(index.ordinal()),
+                term,
+                Math.max(fromOffset, catalog.getStartOffset()),
+                toOffset,
+                offsets);
     }
 
     /** Replaces the content of {@code offsets}, with expired records too unless they have been deleted. */

@@ -51,8 +51,7 @@ final class Version {
     }
 
     /** Returns null if the frame has been deleted. */
-    @Nullable
-    FrameSource findFrameSource(long offset) {
+    @Nullable FrameSource findFrameSource(long offset) {
         FrameSource source = frameSources[OffsetRange.findRange(frameSources, offset)];
         return source.getStartOffset() <= offset ? source : null;
     }

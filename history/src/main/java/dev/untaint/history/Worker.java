@@ -26,7 +26,11 @@ final class Worker implements AutoCloseable {
 
     Worker(String name, Task task) {
         this.task = task;
-        this.thread = Thread.ofPlatform().name(name).daemon().priority(Thread.MIN_PRIORITY).unstarted(this::runLoop);
+        this.thread = Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .priority(Thread.MIN_PRIORITY)
+                .unstarted(this::runLoop);
     }
 
     void start() {

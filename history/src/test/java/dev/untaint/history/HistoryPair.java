@@ -83,7 +83,8 @@ final class HistoryPair implements AutoCloseable {
                     cursor = changed ? null : page.nextCursor();
                     if (!changed) {
                         for (int index = 0; index < page.keys().size(); index++) {
-                            mutations.add(new Mutation(page.keys().get(index), page.values().get(index)));
+                            mutations.add(new Mutation(
+                                    page.keys().get(index), page.values().get(index)));
                         }
                         store.write(mutations, page.basePosition());
                     }
@@ -93,7 +94,8 @@ final class HistoryPair implements AutoCloseable {
                         return formatStore(store);
                     }
                     for (int index = 0; index < page.records().size(); index++) {
-                        StreamRecord record = StreamRecord.CODEC.decode(page.records().get(index));
+                        StreamRecord record =
+                                StreamRecord.CODEC.decode(page.records().get(index));
                         StoreLayout.forEachMutation(page.positions()[index], record, mutations::add);
                     }
                     store.write(mutations, page.lastPosition());
@@ -115,9 +117,12 @@ final class HistoryPair implements AutoCloseable {
 
     void appendRecords(int recordCount) {
         for (int remaining = recordCount; remaining > 0; ) {
-            int shardId = RandomRecords.SHARDS.get(random.nextInt(RandomRecords.SHARDS.size())).id();
+            int shardId = RandomRecords.SHARDS
+                    .get(random.nextInt(RandomRecords.SHARDS.size()))
+                    .id();
             int count = Math.min(remaining, random.nextInt(12));
-            List<StreamRecord> batch = Stream.generate(records::createRecord).limit(count).toList();
+            List<StreamRecord> batch =
+                    Stream.generate(records::createRecord).limit(count).toList();
             byte[] bytes = RandomRecords.encodeRecords(batch);
             long firstPosition = endPositions.merge(shardId, (long) count, Long::sum) - count + 1;
             model.append(shardId, firstPosition, bytes, records.getTimeMillis());
@@ -199,7 +204,8 @@ final class HistoryPair implements AutoCloseable {
     private void assertEqualScans(long from, long to) {
         long modelFrom = toModelOffset(from);
         long modelTo = toModelOffset(to);
-        assertEqualVisits(visitor -> actual.scan(from, to, visitor), visitor -> model.scan(modelFrom, modelTo, visitor));
+        assertEqualVisits(
+                visitor -> actual.scan(from, to, visitor), visitor -> model.scan(modelFrom, modelTo, visitor));
         assertEqualVisits(
                 visitor -> actual.scanQueryBatches(from, to, visitor),
                 visitor -> model.scanQueryBatches(modelFrom, modelTo, visitor));
@@ -234,16 +240,19 @@ final class HistoryPair implements AutoCloseable {
         actual.createReader().findOffsets(index, term, true, from, to, maxCount, found);
         model.createReader().findOffsets(index, term, true, modelFrom, modelTo, maxCount, expected);
         assertThat(found.toLongArray())
-                .isEqualTo(expected.longStream().map(offset -> offsets.getLong((int) offset)).toArray());
+                .isEqualTo(expected.longStream()
+                        .map(offset -> offsets.getLong((int) offset))
+                        .toArray());
     }
 
-    private void assertEqualVisits(Consumer<Predicate<StoredRecord>> actualVisit, Consumer<Predicate<StoredRecord>> modelVisit) {
+    private void assertEqualVisits(
+            Consumer<Predicate<StoredRecord>> actualVisit, Consumer<Predicate<StoredRecord>> modelVisit) {
         int maxCount = random.nextInt(3) == 0 ? 1 + random.nextInt(100) : Integer.MAX_VALUE;
         List<Entry> found = new ArrayList<>();
         List<Entry> expected = new ArrayList<>();
         actualVisit.accept(stored -> found.add(createEntry(stored.offset(), stored)) && found.size() < maxCount);
-        modelVisit.accept(stored ->
-                expected.add(createEntry(offsets.getLong((int) stored.offset()), stored)) && expected.size() < maxCount);
+        modelVisit.accept(stored -> expected.add(createEntry(offsets.getLong((int) stored.offset()), stored))
+                && expected.size() < maxCount);
         assertThat(found).isEqualTo(expected);
     }
 

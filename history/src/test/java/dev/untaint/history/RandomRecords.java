@@ -49,7 +49,9 @@ final class RandomRecords {
         return switch (random.nextInt(24)) {
             case 0 -> new StreamRecord.QueryBatch(createBytes(), random.nextInt(2));
             case 1 -> new StreamRecord.SendCompleted(createId(), Outcome.OK);
-            case 2 -> new StreamRecord.MarkersExpired(1, timeMillis, new long[] {selectRequest().id()});
+            case 2 ->
+                new StreamRecord.MarkersExpired(
+                        1, timeMillis, new long[] {selectRequest().id()});
             case 3 -> new StreamRecord.EffectAttempted(createId());
             case 4 -> new StreamRecord.EffectExecuted(createId());
             case 5 -> new StreamRecord.Activation(epoch, random.nextLong());
@@ -82,7 +84,8 @@ final class RandomRecords {
             long parentId = random.nextBoolean() ? Ids.NONE : createId();
             requests.add(new RequestInfo(createId(), parentId, "user-" + random.nextInt(9), traceId));
         }
-        int candidateCount = random.nextInt(50) == 0 ? requests.size() : Math.min(requests.size(), RECENT_REQUEST_COUNT);
+        int candidateCount =
+                random.nextInt(50) == 0 ? requests.size() : Math.min(requests.size(), RECENT_REQUEST_COUNT);
         return requests.get(requests.size() - 1 - random.nextInt(candidateCount));
     }
 
@@ -131,6 +134,8 @@ final class RandomRecords {
     }
 
     private <T> List<T> createList(Supplier<T> elements) {
-        return Stream.generate(elements).limit(random.nextInt(random.nextInt(60) == 0 ? 80 : 4)).toList();
+        return Stream.generate(elements)
+                .limit(random.nextInt(random.nextInt(60) == 0 ? 80 : 4))
+                .toList();
     }
 }

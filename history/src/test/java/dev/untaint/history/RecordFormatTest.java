@@ -64,9 +64,12 @@ class RecordFormatTest {
 
     @Test
     void recordsHaveTheirGoldenEncoding() {
-        assertThat(HexFormat.of().formatHex(StreamRecord.CODEC.encode(STEP))).isEqualTo("9f020400f401000000020300000000000000040000000000000004040103616e6e0131016b0168010108000161078b"
- + "010901120162011c0a0c55016302036d617801040406020173016c016701080a070401650000");
-        assertThat(HexFormat.of().formatHex(StreamRecord.CODEC.encode(COMPENSATED))).isEqualTo("070101016b01530162160a");
+        assertThat(HexFormat.of().formatHex(StreamRecord.CODEC.encode(STEP)))
+                .isEqualTo(
+                        "9f020400f401000000020300000000000000040000000000000004040103616e6e0131016b0168010108000161078b"
+                                + "010901120162011c0a0c55016302036d617801040406020173016c016701080a070401650000");
+        assertThat(HexFormat.of().formatHex(StreamRecord.CODEC.encode(COMPENSATED)))
+                .isEqualTo("070101016b01530162160a");
     }
 
     @Test
@@ -88,7 +91,8 @@ class RecordFormatTest {
                 digest.update(Files.readAllBytes(path));
             }
         }
-        assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo("79b77db68e7d3dfe3059913dff9ac8e9ab322cb815ef79710467b57f855d58d0");
+        assertThat(HexFormat.of().formatHex(digest.digest()))
+                .isEqualTo("79b77db68e7d3dfe3059913dff9ac8e9ab322cb815ef79710467b57f855d58d0");
     }
 
     @Test

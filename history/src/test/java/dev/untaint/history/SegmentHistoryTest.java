@@ -76,7 +76,8 @@ class SegmentHistoryTest {
             pair.appendRecords(5_000);
             Map<String, String> store = HistoryPair.rebuildStore(pair.actual, 0, 10_000);
             pair.writeCheckpoint(() -> pair.expire(1));
-            await().atMost(TIMEOUT).until(() -> pair.actual.getVersion().getFiles().isEmpty());
+            await().atMost(TIMEOUT)
+                    .until(() -> pair.actual.getVersion().getFiles().isEmpty());
             pair.reopen(pair.writeCheckpoint(() -> {}));
 
             assertThat(pair.getWorkingDirectory()).isDirectoryNotContaining("glob:**.{data,index}");
