@@ -38,8 +38,14 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
 
     /** Creates a loop whose thread is named after {@code nodeName}. */
     public NodeEventLoop(String nodeName) {
+        this(nodeName, 0);
+    }
+
+    /** Creates a loop whose turns start at least {@code turnIntervalMicros} apart while it is busy. */
+    public NodeEventLoop(String nodeName, long turnIntervalMicros) {
+        TurnPacer pacer = new TurnPacer(TimeUnit.MICROSECONDS.toNanos(turnIntervalMicros), System.nanoTime());
         ThreadFactory threads = new DefaultThreadFactory(nodeName + "-loop");
-        group = new MultiThreadIoEventLoopGroup(1, threads, EpollIoHandler.newFactory());
+        group = new MultiThreadIoEventLoopGroup(1, threads, executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pacer));
         loop = (SingleThreadEventLoop) group.next();
     }
 

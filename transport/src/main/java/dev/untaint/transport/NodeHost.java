@@ -16,6 +16,9 @@ import java.util.SplittableRandom;
  * that are dropped. No method may block the loop, so call {@link #start} and {@link #close} from another thread.
  */
 public final class NodeHost implements AutoCloseable {
+    /** Trades latency per hop for CPU per call; 0 suits machines with idle cores. See journal/turn-pacing.md. */
+    private static final long SHARD_TURN_INTERVAL_MICROS = Long.getLong("untaint.turnIntervalMicros", 250);
+
     private final ClusterFileWatcher watcher;
     private final NodeEventLoop loop;
     private final BackgroundPool background;
@@ -24,10 +27,11 @@ public final class NodeHost implements AutoCloseable {
 
     /** Creates the host of {@code node}, which follows changes of addresses in {@code clusterFile}. */
     public NodeHost(Path clusterFile, NodeConfig node, int backgroundParallelism) {
-        TransportOptions options =
-                NodeIds.isLogNode(node.getNodeId()) ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
+        boolean isLogNode = NodeIds.isLogNode(node.getNodeId());
+        TransportOptions options = isLogNode ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
         watcher = ClusterFileWatcher.start(clusterFile, changed -> {});
-        loop = new NodeEventLoop(node.name());
+        // A log node is not paced: each link of a taint chain that crosses groups would pay the delay.
+        loop = new NodeEventLoop(node.name(), isLogNode ? 0 : SHARD_TURN_INTERVAL_MICROS);
         background = new BackgroundPool(loop, backgroundParallelism);
         transport = new Transport(loop, watcher::getCurrent, node.getNodeId(), options);
         environment = new Environment(new SystemClock(loop), transport, background, new SplittableRandom(createSeed()));
