@@ -6,6 +6,5 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface CommandHandler<I, O> {
     /** Returns the call's output. An exception fails the call and discards the writes of its current step only. */
-    @Nullable
-    O handle(CommandContext context, I input);
+    @Nullable O handle(CommandContext context, I input);
 }

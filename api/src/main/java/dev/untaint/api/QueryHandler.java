@@ -6,6 +6,5 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface QueryHandler<I, O> {
     /** Returns the call's output. An exception fails the call. */
-    @Nullable
-    O handle(QueryContext context, I input);
+    @Nullable O handle(QueryContext context, I input);
 }

@@ -17,7 +17,7 @@ import dev.untaint.transport.TransportListener;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the ingress and the transport to the shard, which exists only once the ports are bound. Confined to the event loop. */
+/** Connects the ingress and the transport to the shard, once that exists. Confined to the event loop. */
 final class ShardAdapter implements IngressBackend, TransportListener {
     private final String service;
     private @Nullable Shard shard;

@@ -46,8 +46,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     /** Returns the peer's handshake, or null before the connection has opened. */
-    @Nullable
-    Handshake getRemoteHandshake() {
+    @Nullable Handshake getRemoteHandshake() {
         return remoteHandshake;
     }
 

@@ -45,7 +45,10 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     public NodeEventLoop(String nodeName, long turnIntervalMicros) {
         TurnPacer pacer = new TurnPacer(TimeUnit.MICROSECONDS.toNanos(turnIntervalMicros), System.nanoTime());
         ThreadFactory threads = new DefaultThreadFactory(nodeName + "-loop");
-        group = new MultiThreadIoEventLoopGroup(1, threads, executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pacer));
+        group = new MultiThreadIoEventLoopGroup(
+                1,
+                threads,
+                executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pacer));
         loop = (SingleThreadEventLoop) group.next();
     }
 

@@ -24,7 +24,7 @@ class TurnPacerTest {
         assertThat(countTurns(INTERVAL_NANOS, 50_000, false)).isGreaterThan(17_000);
     }
 
-    /** Simulates one second. An open-loop load has an event every {@code gapNanos}, a closed-loop one after each turn. */
+    /** Simulates one second. Events are {@code gapNanos} apart in an open loop, else one per turn. */
     private static int countTurns(long intervalNanos, long gapNanos, boolean openLoop) {
         TurnPacer pacer = new TurnPacer(intervalNanos, 0);
         int turnCount = 0;

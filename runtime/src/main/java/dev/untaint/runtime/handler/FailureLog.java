@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the exceptions of service code at most once a second, so that a failing handler cannot fill the disk. Thread-safe. */
+/** Logs exceptions of service code at most once a second, so that they cannot fill the disk. Thread-safe. */
 final class FailureLog {
     private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -14,6 +14,6 @@ public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultSche
     /** Returns an unstarted virtual thread. */
     Thread createThread(Runnable task);
 
-    /** Runs {@code wakeUp}, which starts or unparks one thread of this scheduler. The thread may run before this returns. */
+    /** Runs {@code wakeUp}, which starts or unparks one of these threads. That may run before this returns. */
     void dispatch(Runnable wakeUp);
 }

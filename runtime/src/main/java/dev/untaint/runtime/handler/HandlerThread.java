@@ -53,7 +53,7 @@ final class HandlerThread implements Execution {
         StepContext current = step;
         if (Thread.currentThread() != thread) {
             throw new IllegalStateException(
-                    "a context was used outside its call: it belongs to its handler's thread, until the handler returns");
+                    "a context was used outside its call: only its handler's thread may use it");
         }
         if (aborted || current == null) {
             throw new CallAbortedError();

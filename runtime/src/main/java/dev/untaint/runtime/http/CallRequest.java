@@ -25,7 +25,7 @@ public record CallRequest(String service, String key, String handler, String pri
     private static final int TRACE_ID_START = 3;
     private static final int TRACE_ID_END = 35;
 
-    /** Decodes a request whose {@code path} starts with {@link #PATH_PREFIX}, or throws {@link InvalidRequestException}. */
+    /** Decodes a request for a {@code path} below the prefix, or throws {@link InvalidRequestException}. */
     static CallRequest parse(String path, HttpRequest head, byte[] body) {
         String[] segments = path.substring(PATH_PREFIX.length()).split("/", -1);
         if (segments.length != 3 || segments[1].isEmpty()) {

@@ -185,6 +185,7 @@ class ServiceHostTest {
     }
 
     @Test
+    @SuppressWarnings("LockNotBeforeTry")
     void survivesTheLoopWaitingForALockBehindAHandler() {
         ReentrantLock lock = new ReentrantLock();
         Runnable lockAndUnlock = () -> {

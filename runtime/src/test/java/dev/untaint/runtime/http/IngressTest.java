@@ -60,8 +60,8 @@ class IngressTest implements IngressBackend {
 
     @Test
     void decodesRequestAndSetsResponseHeaders() throws IOException {
-        String headers =
-                "Untaint-Principal: zo\u00eb\r\ntraceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r\n";
+        String headers = "Untaint-Principal: zo\u00eb\r\n"
+                + "traceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r\n";
 
         String response = exchange(formatPost("/v1/s/a%2Fb+%C3%A9/echo?ignored", headers, "[1]"));
 
@@ -161,7 +161,8 @@ class IngressTest implements IngressBackend {
         try (Socket socket = connect()) {
             write(
                     socket,
-                    "POST /v1/s/k/echo HTTP/1.1\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: 1\r\n\r\n");
+                    "POST /v1/s/k/echo HTTP/1.1\r\nExpect: 100-continue\r\n"
+                            + "Connection: close\r\nContent-Length: 1\r\n\r\n");
             assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
             write(socket, "7");
             assertThat(readResponse(socket)).contains("connection: close").endsWith("7");
