@@ -75,7 +75,13 @@ public sealed interface CallMessage extends Message {
      */
     @Tag(70)
     record Deliver(
-            RequestInfo request, int epoch, String key, String handler, byte[] input, long dueMillis, long watermarkMillis)
+            RequestInfo request,
+            int epoch,
+            String key,
+            String handler,
+            byte[] input,
+            long dueMillis,
+            long watermarkMillis)
             implements CallMessage {}
 
     /** The child request has ended, and will never start again. */

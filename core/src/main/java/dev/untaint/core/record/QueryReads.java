@@ -72,7 +72,12 @@ public final class QueryReads {
         List<QueryRead> reads = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             reads.add(new QueryRead(
-                    ids[index], principals.get(index), (int) epochs[index], keys.get(index), keyVersions[index], ops.get(index)));
+                    ids[index],
+                    principals.get(index),
+                    (int) epochs[index],
+                    keys.get(index),
+                    keyVersions[index],
+                    ops.get(index)));
         }
         return reads;
     }

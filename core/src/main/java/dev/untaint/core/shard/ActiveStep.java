@@ -108,8 +108,8 @@ final class ActiveStep implements StepContext {
             addOp(GET_ALL, 0);
             NavigableMap<String, Value> values = key.getAll();
             if (ownWrites != null) {
-                ownWrites.forEach((field, write) -> values.compute(
-                        field, (_, _) -> write.value() instanceof Value.Absent ? null : write.value()));
+                ownWrites.forEach((field, write) ->
+                        values.compute(field, (_, _) -> write.value() instanceof Value.Absent ? null : write.value()));
             }
             return values;
         });
@@ -140,7 +140,8 @@ final class ActiveStep implements StepContext {
                     addOp(createGet(field), field.length());
                 }
                 String reason = before instanceof Value.Int ? "the sum overflows" : "it is not an integer";
-                throw new StepException(Outcome.HANDLER_FAILED, "cannot add " + delta + " to field " + field + ": " + reason);
+                throw new StepException(
+                        Outcome.HANDLER_FAILED, "cannot add " + delta + " to field " + field + ": " + reason);
             }
             return addWrite(new Op.Add(field, before, delta), 0);
         });
@@ -250,13 +251,22 @@ final class ActiveStep implements StepContext {
         int change = (write.before() instanceof Value.Absent ? 1 : 0) - (after instanceof Value.Absent ? 1 : 0);
         addedFieldCount += change;
         if (change > 0) {
-            Limits.check("field count", (long) key.countFields() + addedFieldCount, "max_fields_per_key", limits.maxFieldsPerKey());
+            Limits.check(
+                    "field count",
+                    (long) key.countFields() + addedFieldCount,
+                    "max_fields_per_key",
+                    limits.maxFieldsPerKey());
         }
         if (ownWrites == null) {
             ownWrites = new HashMap<>();
         }
         ownWrites.put(write.field(), new OwnWrite(after, write instanceof Op.Put || isBlind(write.field())));
-        return addOp(write, extraBytes + write.field().length() + KeyState.getValueBytes(write.before()) + KeyState.getValueBytes(after));
+        return addOp(
+                write,
+                extraBytes
+                        + write.field().length()
+                        + KeyState.getValueBytes(write.before())
+                        + KeyState.getValueBytes(after));
     }
 
     private <T extends Op> T addOp(T op, long bytes) {

@@ -91,7 +91,8 @@ final class Admission {
         } else if (call.query) {
             session.calls.restartQuery(call, epoch);
         } else {
-            session.lookups.add(call.request, call.epoch, (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
+            session.lookups.add(
+                    call.request, call.epoch, (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
         }
     }
 

@@ -53,7 +53,9 @@ final class Call {
     int index;
 
     @Nullable Execution execution;
+
     @Nullable ActiveStep step;
+
     int stepCount;
     List<CallOutput> callOutputs = List.of();
 
@@ -65,6 +67,7 @@ final class Call {
     long markerPosition;
 
     int unconfirmedCalleeCount;
+
     @Nullable Runnable onCalleesConfirmed;
     /** The reply has been sent, and only its confirmation is outstanding. */
     boolean replied;
@@ -80,7 +83,15 @@ final class Call {
     long keepAliveMillis;
     long heldSinceMillis = NOT_HELD;
 
-    Call(Origin origin, RequestInfo request, int epoch, String path, String key, String handler, byte[] input, boolean queryHandler) {
+    Call(
+            Origin origin,
+            RequestInfo request,
+            int epoch,
+            String path,
+            String key,
+            String handler,
+            byte[] input,
+            boolean queryHandler) {
         this.origin = origin;
         this.request = request;
         this.epoch = epoch;

@@ -205,7 +205,8 @@ final class CallRunner {
             abort(call, Outcome.REQUEST_UNDONE, "the query restarts");
         } else if (!call.hasEnded()) {
             context.count(Counter.QUERY_RESTARTS);
-            Call next = new Call(call.origin, call.request, Call.NO_EPOCH, "", call.key, call.handler, call.input, true);
+            Call next =
+                    new Call(call.origin, call.request, Call.NO_EPOCH, "", call.key, call.handler, call.input, true);
             next.requiredEpoch = call.requiredEpoch;
             next.pausedMillis = call.pausedMillis;
             remove(call);
@@ -216,7 +217,10 @@ final class CallRunner {
     void abortUndone(Call call) {
         if (!call.hasEnded()) {
             context.count(Counter.CALLS_UNDONE);
-            abort(call, Outcome.REQUEST_UNDONE, "a repair has undone request " + Ids.formatRequestId(call.request.id()));
+            abort(
+                    call,
+                    Outcome.REQUEST_UNDONE,
+                    "a repair has undone request " + Ids.formatRequestId(call.request.id()));
         }
     }
 
@@ -275,10 +279,16 @@ final class CallRunner {
                 continue;
             }
             if (nowMillis >= call.deadlineMillis
-                    || (fenced && !call.query && step != null && nowMillis - step.startMillis >= FENCED_STEP_TIMEOUT_MILLIS)) {
+                    || (fenced
+                            && !call.query
+                            && step != null
+                            && nowMillis - step.startMillis >= FENCED_STEP_TIMEOUT_MILLIS)) {
                 context.count(Counter.CALLS_TIMED_OUT);
                 session.holds.addTimeout(call);
-                abort(call, Outcome.UNAVAILABLE, "a call on " + context.info.getName() + " timed out " + describeWait(call));
+                abort(
+                        call,
+                        Outcome.UNAVAILABLE,
+                        "a call on " + context.info.getName() + " timed out " + describeWait(call));
             } else if (call.keepAliveMillis == 0) {
                 call.keepAliveMillis = nowMillis + timeoutMillis / 4;
             } else if (nowMillis >= call.keepAliveMillis) {
@@ -290,7 +300,8 @@ final class CallRunner {
 
     private static String describeWait(Call call) {
         return switch (call.state) {
-            case ADMITTING -> call.heldSinceMillis == Call.NOT_HELD ? "before its next step" : "behind a repair's fence";
+            case ADMITTING ->
+                call.heldSinceMillis == Call.NOT_HELD ? "before its next step" : "behind a repair's fence";
             case RUNNING -> "in a step that did not end";
             case WAITING, ENDED -> "waiting for the log";
         };

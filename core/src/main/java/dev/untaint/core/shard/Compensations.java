@@ -84,7 +84,8 @@ final class Compensations {
         String field = compensation.field();
         long version = key.getVersion(field);
         if (version != compensation.expectedVersion()) {
-            throw createProblem(compensation, "has version " + version + ", expected " + compensation.expectedVersion());
+            throw createProblem(
+                    compensation, "has version " + version + ", expected " + compensation.expectedVersion());
         }
         Value value = compensation.base();
         for (FeedItem.OperationCall call : compensation.operations()) {
@@ -101,7 +102,8 @@ final class Compensations {
     }
 
     private static StepException createProblem(Compensation compensation, String problem) {
-        return new StepException(Outcome.UNAVAILABLE, "field " + compensation.field() + " of key " + compensation.key() + " " + problem);
+        return new StepException(
+                Outcome.UNAVAILABLE, "field " + compensation.field() + " of key " + compensation.key() + " " + problem);
     }
 
     private void appendChanges(KeyState key, List<FieldChange> changes) {
@@ -109,7 +111,9 @@ final class Compensations {
         long bytes = 0;
         for (int index = 0; index < changes.size(); index++) {
             FieldChange change = changes.get(index);
-            bytes += (long) change.field().length() + KeyState.getValueBytes(change.before()) + KeyState.getValueBytes(change.after());
+            bytes += (long) change.field().length()
+                    + KeyState.getValueBytes(change.before())
+                    + KeyState.getValueBytes(change.after());
             if (bytes >= MAX_RECORD_BYTES || index == changes.size() - 1) {
                 appendRecord(key, changes.subList(start, index + 1));
                 start = index + 1;
@@ -167,7 +171,8 @@ final class Compensations {
             String key = feed.getSweepOrder().removeFirst();
             Set<String> fields = feed.getCompensations(key).keySet();
             fieldCount += Math.max(1, fields.size());
-            items.add(new SweepItem(new KeyState(key, context.store), session.cache.contains(key) ? List.of() : List.copyOf(fields)));
+            items.add(new SweepItem(
+                    new KeyState(key, context.store), session.cache.contains(key) ? List.of() : List.copyOf(fields)));
         }
         batchCount++;
         session.submit(

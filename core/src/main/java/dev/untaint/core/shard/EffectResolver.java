@@ -105,7 +105,8 @@ final class EffectResolver {
                 if (context.code.hasCompensator(effect.type())) {
                     // If the execution's record were lost, a restart would report a compensated effect as unknown.
                     resolution.deadlineMillis = Call.NO_DEADLINE;
-                    session.stream.awaitDurable(session.effects.getLastExecutionPosition(), () -> runCompensator(resolution));
+                    session.stream.awaitDurable(
+                            session.effects.getLastExecutionPosition(), () -> runCompensator(resolution));
                 } else {
                     resolve(resolution, EffectStatus.IRREVERSIBLE);
                 }

@@ -33,6 +33,7 @@ final class Effects {
         State state = State.NOT_ATTEMPTED;
         long dueMillis;
         int failureCount;
+
         @Nullable Runnable onAttemptEnded;
 
         Entry(Op.Emit emit) {
@@ -44,8 +45,9 @@ final class Effects {
     private final Session session;
     private final ShardContext context;
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
-    private final PriorityQueue<Entry> waiting = new PriorityQueue<>(
-            Comparator.<Entry>comparingLong(entry -> entry.dueMillis).thenComparingLong(entry -> entry.emit.effectId()));
+    private final PriorityQueue<Entry> waiting =
+            new PriorityQueue<>(Comparator.<Entry>comparingLong(entry -> entry.dueMillis)
+                    .thenComparingLong(entry -> entry.emit.effectId()));
     private long payloadBytes;
     private int attemptCount;
     private long lastExecutionPosition;
@@ -72,7 +74,8 @@ final class Effects {
     }
 
     boolean isSaturated() {
-        return OutboxLimits.isSaturated(attemptCount >= MAX_CONCURRENT_ATTEMPTS ? waiting.size() : 0, entries.size(), payloadBytes);
+        return OutboxLimits.isSaturated(
+                attemptCount >= MAX_CONCURRENT_ATTEMPTS ? waiting.size() : 0, entries.size(), payloadBytes);
     }
 
     void restore(RecoveredState state) {
@@ -110,19 +113,30 @@ final class Effects {
     }
 
     void startAttempts() {
-        if (waiting.isEmpty() || !session.isDispatching(context.getMonotonicMillis()) || session.repair.isHoldingCommands()) {
+        if (waiting.isEmpty()
+                || !session.isDispatching(context.getMonotonicMillis())
+                || session.repair.isHoldingCommands()) {
             return;
         }
         long dueClockMillis = context.getDueClockMillis();
-        while (attemptCount < MAX_CONCURRENT_ATTEMPTS && !waiting.isEmpty() && waiting.element().dueMillis <= dueClockMillis) {
+        while (attemptCount < MAX_CONCURRENT_ATTEMPTS
+                && !waiting.isEmpty()
+                && waiting.element().dueMillis <= dueClockMillis) {
             Entry entry = waiting.remove();
             long effectId = entry.emit.effectId();
             if (entries.containsKey(effectId) && !session.repair.isMemberEffect(effectId)) {
-                long position = entry.state == State.NOT_ATTEMPTED ? session.stream.append(new StreamRecord.EffectAttempted(effectId)) : 0;
+                long position = entry.state == State.NOT_ATTEMPTED
+                        ? session.stream.append(new StreamRecord.EffectAttempted(effectId))
+                        : 0;
                 entry.state = State.ATTEMPTING;
                 attemptCount++;
-                session.stream.awaitDurable(position, () -> context.code.executeEffect(
-                        effectId, entry.emit.type(), entry.emit.payload(), session.guard(succeeded -> endAttempt(entry, succeeded))));
+                session.stream.awaitDurable(
+                        position,
+                        () -> context.code.executeEffect(
+                                effectId,
+                                entry.emit.type(),
+                                entry.emit.payload(),
+                                session.guard(succeeded -> endAttempt(entry, succeeded))));
             }
         }
     }

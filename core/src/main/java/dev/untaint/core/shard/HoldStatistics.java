@@ -53,7 +53,9 @@ final class HoldStatistics {
     }
 
     void addTimeout(Call call) {
-        if (call.heldSinceMillis != Call.NOT_HELD && call.request.id() != Ids.NONE && timedOutIds.size() < MAX_TIMED_OUT_IDS) {
+        if (call.heldSinceMillis != Call.NOT_HELD
+                && call.request.id() != Ids.NONE
+                && timedOutIds.size() < MAX_TIMED_OUT_IDS) {
             timedOutIds.add(call.request.id());
         }
     }

@@ -59,8 +59,11 @@ final class Inbox {
 
     void restore(RecoveredState state) {
         state.watermarks().forEach((shardId, millis) -> getSender(shardId.intValue()).watermarkMillis = millis);
-        state.markers().forEach((childId, marker) -> addMarker(
-                new Marker(childId, marker.dueMillis(), Objects.requireNonNullElse(marker.outcome(), Outcome.UNAVAILABLE))));
+        state.markers()
+                .forEach((childId, marker) -> addMarker(new Marker(
+                        childId,
+                        marker.dueMillis(),
+                        Objects.requireNonNullElse(marker.outcome(), Outcome.UNAVAILABLE))));
     }
 
     void onDeliver(CallMessage.Deliver delivery) {
@@ -80,11 +83,20 @@ final class Inbox {
 
     private void startChild(CallMessage.Deliver delivery) {
         HandlerInfo handler = context.code.findHandler(delivery.handler());
-        Call call = new Call(origin, delivery.request(), delivery.epoch(), "", delivery.key(), delivery.handler(), delivery.input(), false);
+        Call call = new Call(
+                origin,
+                delivery.request(),
+                delivery.epoch(),
+                "",
+                delivery.key(),
+                delivery.handler(),
+                delivery.input(),
+                false);
         call.childDueMillis = delivery.dueMillis();
         runningIds.add(delivery.request().id());
         if (handler == null || handler.query()) {
-            onCallEnded(call, CallOutput.createFailure(Outcome.INVALID_REQUEST, "the service has no such command handler"));
+            onCallEnded(
+                    call, CallOutput.createFailure(Outcome.INVALID_REQUEST, "the service has no such command handler"));
         } else {
             session.calls.startRoot(call);
         }
@@ -105,7 +117,8 @@ final class Inbox {
             if (call.markerPosition != 0) {
                 addMarker(new Marker(childId, call.childDueMillis, outcome));
             }
-            reportEnd(childId, outcome, call.saturated || session.outbox.isSaturated() || session.effects.isSaturated());
+            reportEnd(
+                    childId, outcome, call.saturated || session.outbox.isSaturated() || session.effects.isSaturated());
         });
     }
 
@@ -115,7 +128,11 @@ final class Inbox {
         if (now >= logMillis) {
             logMillis = now + LOG_INTERVAL_MILLIS;
             String detail = (call.handler + ": " + output.getMessage()).replaceAll("\\p{Cntrl}", " ");
-            LOG.warn("child request {} failed with {} in {}", Ids.formatRequestId(call.request.id()), output.outcome(), detail);
+            LOG.warn(
+                    "child request {} failed with {} in {}",
+                    Ids.formatRequestId(call.request.id()),
+                    output.outcome(),
+                    detail);
         }
     }
 
@@ -136,7 +153,8 @@ final class Inbox {
                 childIds.add(childId);
             }
             if (!childIds.isEmpty()) {
-                session.stream.append(new StreamRecord.MarkersExpired(shardId, sender.watermarkMillis, childIds.toLongArray()));
+                session.stream.append(
+                        new StreamRecord.MarkersExpired(shardId, sender.watermarkMillis, childIds.toLongArray()));
             }
         });
     }

@@ -22,16 +22,18 @@ final class IncomingCalls {
         }
 
         void reply(Call call, CallOutput output, boolean confirmed) {
-            session.send(nodeId, new CallMessage.Reply(
-                    callId,
-                    output.outcome(),
-                    output.body(),
-                    Math.max(call.epoch, call.requiredEpoch),
-                    call.underRepair,
-                    confirmed,
-                    call.callCount,
-                    call.pausedMillis,
-                    call.saturated || (!call.queryHandler && session.findSaturation() != null)));
+            session.send(
+                    nodeId,
+                    new CallMessage.Reply(
+                            callId,
+                            output.outcome(),
+                            output.body(),
+                            Math.max(call.epoch, call.requiredEpoch),
+                            call.underRepair,
+                            confirmed,
+                            call.callCount,
+                            call.pausedMillis,
+                            call.saturated || (!call.queryHandler && session.findSaturation() != null)));
         }
 
         @Override
@@ -65,13 +67,22 @@ final class IncomingCalls {
         HandlerInfo handler = context.code.findHandler(invoke.handler());
         // The caller's view decides: it waited for its reads only if it expected a command handler.
         Call call = new Call(
-                caller, invoke.request(), invoke.epoch(), invoke.callPath(), invoke.key(), invoke.handler(), invoke.input(),
+                caller,
+                invoke.request(),
+                invoke.epoch(),
+                invoke.callPath(),
+                invoke.key(),
+                invoke.handler(),
+                invoke.input(),
                 invoke.queryHandler() || (handler != null && handler.query()));
         call.callBudget = invoke.callBudget();
         if (handler == null || (invoke.queryHandler() && !handler.query())) {
             String kind = handler == null ? "handler " : "query handler ";
-            caller.respond(call, CallOutput.createFailure(
-                    Outcome.INVALID_REQUEST, "service " + context.info.service() + " has no " + kind + invoke.handler()));
+            caller.respond(
+                    call,
+                    CallOutput.createFailure(
+                            Outcome.INVALID_REQUEST,
+                            "service " + context.info.service() + " has no " + kind + invoke.handler()));
         } else {
             session.calls.start(call);
         }
@@ -86,7 +97,8 @@ final class IncomingCalls {
     }
 
     private void sendConfirmations() {
-        confirmations.forEach((nodeId, callIds) -> session.send(nodeId, new CallMessage.Confirm(callIds.toLongArray(), true)));
+        confirmations.forEach(
+                (nodeId, callIds) -> session.send(nodeId, new CallMessage.Confirm(callIds.toLongArray(), true)));
         confirmations.clear();
     }
 }

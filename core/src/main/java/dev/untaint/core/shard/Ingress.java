@@ -55,7 +55,8 @@ final class Ingress {
         @Override
         public void respond(Call call, CallOutput output) {
             countRequest(-1, call.input.length);
-            limiter.release(Math.max(0, context.getMonotonicMillis() - startMillis - call.pausedMillis), call.saturated);
+            limiter.release(
+                    Math.max(0, context.getMonotonicMillis() - startMillis - call.pausedMillis), call.saturated);
             int epoch = call.epoch == Call.NO_EPOCH ? session.repair.getEpoch() : call.epoch;
             onResponse.accept(new IngressResponse(output, call.request.id(), epoch, call.underRepair));
         }
@@ -84,17 +85,27 @@ final class Ingress {
 
     void onForward(int senderNodeId, CallMessage.Forward forward) {
         accept(
-                new IngressRequest(forward.key(), forward.handler(), forward.principal(), forward.traceId(), forward.input()),
-                response -> session.send(senderNodeId, new CallMessage.ForwardReply(
-                        forward.callId(), response.output().outcome(), response.requestId(), response.epoch(),
-                        response.underRepair(), response.output().body())),
+                new IngressRequest(
+                        forward.key(), forward.handler(), forward.principal(), forward.traceId(), forward.input()),
+                response -> session.send(
+                        senderNodeId,
+                        new CallMessage.ForwardReply(
+                                forward.callId(),
+                                response.output().outcome(),
+                                response.requestId(),
+                                response.epoch(),
+                                response.underRepair(),
+                                response.output().body())),
                 () -> session.send(senderNodeId, new CallMessage.KeepAlive(forward.callId())));
     }
 
     void onForwardReply(CallMessage.ForwardReply reply) {
         if (session.pendingReplies.remove(reply.callId()) instanceof ForwardedRequest request) {
             request.respond(new IngressResponse(
-                    new CallOutput(reply.outcome(), reply.body()), reply.requestId(), reply.epoch(), reply.underRepair()));
+                    new CallOutput(reply.outcome(), reply.body()),
+                    reply.requestId(),
+                    reply.epoch(),
+                    reply.underRepair()));
         }
     }
 
@@ -109,7 +120,8 @@ final class Ingress {
         ShardInfo owner;
         HandlerInfo handler;
         try {
-            owner = OutgoingCalls.findOwner(context, context.info.service(), request.key(), request.handler(), request.input());
+            owner = OutgoingCalls.findOwner(
+                    context, context.info.service(), request.key(), request.handler(), request.input());
             context.options.limits().checkName("principal", request.principal());
             handler = findPublicHandler(request.handler());
         } catch (StepException error) {
@@ -117,7 +129,8 @@ final class Ingress {
             return;
         }
         if (session.isDraining()) {
-            onResponse.accept(IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
+            onResponse.accept(
+                    IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
         } else if (requestCount >= MAX_REQUESTS || inputBytes >= MAX_INPUT_BYTES) {
             refuse(onResponse, "too many requests in progress");
         } else if (owner.id() == context.info.id()) {
@@ -125,21 +138,31 @@ final class Ingress {
         } else {
             context.count(Counter.REQUESTS_FORWARDED);
             countRequest(1, request.input().length);
-            long callId = session.pendingReplies.add(new ForwardedRequest(owner.id(), request.input().length, onResponse));
-            session.send(owner.id(), new CallMessage.Forward(
-                    callId, request.key(), request.handler(), request.principal(), request.traceId(), request.input()));
+            long callId =
+                    session.pendingReplies.add(new ForwardedRequest(owner.id(), request.input().length, onResponse));
+            session.send(
+                    owner.id(),
+                    new CallMessage.Forward(
+                            callId,
+                            request.key(),
+                            request.handler(),
+                            request.principal(),
+                            request.traceId(),
+                            request.input()));
         }
     }
 
     private HandlerInfo findPublicHandler(String name) {
         HandlerInfo handler = context.code.findHandler(name);
         if (handler == null || !handler.exposed()) {
-            throw new StepException(Outcome.INVALID_REQUEST, "service " + context.info.service() + " has no public handler " + name);
+            throw new StepException(
+                    Outcome.INVALID_REQUEST, "service " + context.info.service() + " has no public handler " + name);
         }
         return handler;
     }
 
-    private void admit(IngressRequest request, HandlerInfo handler, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+    private void admit(
+            IngressRequest request, HandlerInfo handler, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
         String saturation = handler.query() ? null : session.findSaturation();
         ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
         if (saturation != null) {
@@ -151,8 +174,15 @@ final class Ingress {
             countRequest(1, request.input().length);
             RequestInfo info = new RequestInfo(Ids.NONE, Ids.NONE, request.principal(), request.traceId());
             Client client = new Client(limiter, onResponse, onKeepAlive);
-            session.calls.startRoot(
-                    new Call(client, info, Call.NO_EPOCH, "", request.key(), request.handler(), request.input(), handler.query()));
+            session.calls.startRoot(new Call(
+                    client,
+                    info,
+                    Call.NO_EPOCH,
+                    "",
+                    request.key(),
+                    request.handler(),
+                    request.input(),
+                    handler.query()));
         }
     }
 

@@ -103,7 +103,9 @@ final class KeyState {
 
     int countFields() {
         if (presentCount == UNKNOWN_COUNT) {
-            int[] count = {(int) fields.values().stream().filter(CachedField::isPresent).count()};
+            int[] count = {
+                (int) fields.values().stream().filter(CachedField::isPresent).count()
+            };
             if (!complete) {
                 scanUncachedFields((_, _) -> ++count[0] > 0);
             }

@@ -12,7 +12,12 @@ import dev.untaint.core.record.Value;
  * @param maxCallDepth the root has depth 0
  */
 public record Limits(
-        int maxKeyBytes, int maxValueBytes, int maxInputBytes, int maxFieldsPerKey, int maxCallsPerRequest, int maxCallDepth) {
+        int maxKeyBytes,
+        int maxValueBytes,
+        int maxInputBytes,
+        int maxFieldsPerKey,
+        int maxCallsPerRequest,
+        int maxCallDepth) {
     public static final Limits DEFAULTS = new Limits(1 << 10, 1 << 20, 8 << 20, 100_000, 10_000, 64);
 
     /** For the record of one step, and for the output of one call. */

@@ -47,7 +47,10 @@ final class Lookups {
         if (batch != null) {
             LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
             for (Item item : batch.items()) {
-                item.listener().onResult(undoneIds.contains(item.item().request().id()), batch.message().epoch());
+                item.listener()
+                        .onResult(
+                                undoneIds.contains(item.item().request().id()),
+                                batch.message().epoch());
             }
             sendBatches();
         }
@@ -67,7 +70,9 @@ final class Lookups {
                 items.add(unsent.removeFirst());
             }
             StreamMessage.Lookup message = new StreamMessage.Lookup(
-                    context.createMessageId(), session.repair.getEpoch(), items.stream().map(Item::item).toList());
+                    context.createMessageId(),
+                    session.repair.getEpoch(),
+                    items.stream().map(Item::item).toList());
             if (inFlight.isEmpty()) {
                 resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
             }

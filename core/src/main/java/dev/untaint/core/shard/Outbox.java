@@ -108,7 +108,10 @@ final class Outbox {
         Op.Send send = stored.send();
         ShardInfo owner = context.topology.findOwner(send.service(), send.key());
         if (owner == null) {
-            LOG.error("child request {} stays undelivered: unknown service {}", Ids.formatRequestId(send.childId()), send.service());
+            LOG.error(
+                    "child request {} stays undelivered: unknown service {}",
+                    Ids.formatRequestId(send.childId()),
+                    send.service());
             return;
         }
         Route route = routes.computeIfAbsent(owner.id(), Route::new);
@@ -141,7 +144,9 @@ final class Outbox {
         Route route = routes.get(nodeId);
         if (route != null) {
             long retryMillis = context.getMonotonicMillis() + RECONNECT_MILLIS;
-            route.delivered.values().forEach(entry -> entry.redeliveryMillis = Math.min(entry.redeliveryMillis, retryMillis));
+            route.delivered
+                    .values()
+                    .forEach(entry -> entry.redeliveryMillis = Math.min(entry.redeliveryMillis, retryMillis));
         }
     }
 
@@ -218,7 +223,15 @@ final class Outbox {
         context.count(Counter.CHILD_DELIVERIES);
         entry.redeliveryMillis = nowMillis + REDELIVERY_MILLIS;
         long watermark = Math.min(entry.route.unsettled.first().dueMillis, session.admission.getIdFloorMillis());
-        session.send(entry.route.nodeId, new CallMessage.Deliver(
-                entry.child, entry.epoch, entry.send.key(), entry.send.handler(), entry.send.input(), entry.dueMillis, watermark));
+        session.send(
+                entry.route.nodeId,
+                new CallMessage.Deliver(
+                        entry.child,
+                        entry.epoch,
+                        entry.send.key(),
+                        entry.send.handler(),
+                        entry.send.input(),
+                        entry.dueMillis,
+                        watermark));
     }
 }

@@ -78,7 +78,11 @@ final class OutgoingCalls {
         for (int index = 0; index < targets.size(); index++) {
             int calleeIndex = caller.nextCalleeIndex++;
             try {
-                invoke(join, index, targets.get(index), caller.isRoot() ? Integer.toString(calleeIndex) : caller.path + "." + calleeIndex);
+                invoke(
+                        join,
+                        index,
+                        targets.get(index),
+                        caller.isRoot() ? Integer.toString(calleeIndex) : caller.path + "." + calleeIndex);
             } catch (StepException error) {
                 complete(join, index, error.toOutput());
             }
@@ -89,15 +93,31 @@ final class OutgoingCalls {
         Call caller = join.caller;
         Limits limits = context.options.limits();
         int callBudget = caller.callBudget - caller.callCount;
-        Limits.check("call count", (long) limits.maxCallsPerRequest() - callBudget, "max_calls_per_request", limits.maxCallsPerRequest());
+        Limits.check(
+                "call count",
+                (long) limits.maxCallsPerRequest() - callBudget,
+                "max_calls_per_request",
+                limits.maxCallsPerRequest());
         Limits.check("call depth", caller.getDepth() + 1L, "max_call_depth", limits.maxCallDepth());
         if (caller.queryHandler && !target.queryHandler()) {
-            throw new StepException(Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
+            throw new StepException(
+                    Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
         }
-        int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input()).id();
+        int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
+                .id();
         long callId = session.pendingReplies.add(new Callee(nodeId, join, index));
-        session.send(nodeId, new CallMessage.Invoke(
-                callId, caller.request, caller.epoch, path, target.key(), target.handler(), target.queryHandler(), target.input(), callBudget));
+        session.send(
+                nodeId,
+                new CallMessage.Invoke(
+                        callId,
+                        caller.request,
+                        caller.epoch,
+                        path,
+                        target.key(),
+                        target.handler(),
+                        target.queryHandler(),
+                        target.input(),
+                        callBudget));
     }
 
     void onReply(CallMessage.Reply reply) {
@@ -151,11 +171,15 @@ final class OutgoingCalls {
 
     private void resumeCaller(Join join) {
         Call caller = join.caller;
-        if (caller.callCount > caller.callBudget && Arrays.stream(join.outputs).allMatch(output -> output.outcome() == Outcome.OK)) {
+        if (caller.callCount > caller.callBudget
+                && Arrays.stream(join.outputs).allMatch(output -> output.outcome() == Outcome.OK)) {
             // Parallel branches each had the whole budget, so only their sum shows the excess.
-            Arrays.fill(join.outputs, CallOutput.createFailure(
-                    Outcome.INVALID_REQUEST,
-                    "call count exceeds the limit max_calls_per_request: " + context.options.limits().maxCallsPerRequest()));
+            Arrays.fill(
+                    join.outputs,
+                    CallOutput.createFailure(
+                            Outcome.INVALID_REQUEST,
+                            "call count exceeds the limit max_calls_per_request: "
+                                    + context.options.limits().maxCallsPerRequest()));
         }
         caller.callOutputs = Arrays.asList(join.outputs);
         session.admission.requestStep(caller);

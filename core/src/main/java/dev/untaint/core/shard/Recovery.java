@@ -59,10 +59,12 @@ final class Recovery {
             return;
         }
         switch (fetched.page()) {
-            case StreamPage.Records page when page.lastPosition() <= position -> {
+            case StreamPage.Records page
+            when page.lastPosition() <= position -> {
                 return;
             }
-            case StreamPage.Records page -> session.storeWriter.submit(() -> writeRecords(page), session.guard(this::continueAfter));
+            case StreamPage.Records page ->
+                session.storeWriter.submit(() -> writeRecords(page), session.guard(this::continueAfter));
             case StreamPage.Base page -> addBasePage(page, request.baseCursor() == null);
         }
         fetch = null;
@@ -74,7 +76,9 @@ final class Recovery {
                 context.store,
                 sink -> {
                     for (int index = 0; index < page.positions().length; index++) {
-                        sink.accept(page.positions()[index], StreamRecord.CODEC.decode(page.records().get(index)));
+                        sink.accept(
+                                page.positions()[index],
+                                StreamRecord.CODEC.decode(page.records().get(index)));
                     }
                 },
                 page.lastPosition());
@@ -103,7 +107,8 @@ final class Recovery {
     private long writeBasePage(StreamPage.Base page) {
         long applied = page.nextCursor() == null ? page.basePosition() : PARTIAL_BASE_POSITION;
         List<Mutation> entries = IntStream.range(0, page.keys().size())
-                .mapToObj(index -> new Mutation(page.keys().get(index), page.values().get(index)))
+                .mapToObj(index ->
+                        new Mutation(page.keys().get(index), page.values().get(index)))
                 .toList();
         context.store.write(entries, applied);
         return applied;

@@ -89,7 +89,8 @@ final class RepairFollower {
     }
 
     StreamSummary createSummary(long pendingSends, long pendingEffects) {
-        return new StreamSummary(pendingSends, pendingEffects, epoch, finishedEpoch, changedFields, session.holds.getLongestMillis());
+        return new StreamSummary(
+                pendingSends, pendingEffects, epoch, finishedEpoch, changedFields, session.holds.getLongestMillis());
     }
 
     void restore(RecoveredState state) {

@@ -98,7 +98,11 @@ final class Session {
     }
 
     boolean isServing(long nowMillis) {
-        return !closed && repair.isCaughtUp() && stream.hasLease(nowMillis) && nowMillis >= notBeforeMillis && context.ids.hasCapacity();
+        return !closed
+                && repair.isCaughtUp()
+                && stream.hasLease(nowMillis)
+                && nowMillis >= notBeforeMillis
+                && context.ids.hasCapacity();
     }
 
     /** Returns whether the shard may start deliveries, effects and compensators. */

@@ -51,7 +51,13 @@ public final class Shard {
     private long lastWriterEpoch = -1;
     private @Nullable Runnable onStopped;
 
-    public Shard(ShardInfo info, Topology topology, ShardOptions options, Environment environment, Store store, ServiceCode code) {
+    public Shard(
+            ShardInfo info,
+            Topology topology,
+            ShardOptions options,
+            Environment environment,
+            Store store,
+            ServiceCode code) {
         context = new ShardContext(info, topology, options, environment, store, code);
         storeWriter = new StoreWriter(context, this::rebuildStore);
         processId = environment.random().nextLong();
@@ -153,22 +159,25 @@ public final class Shard {
         long writerEpoch = session.stream.getWriterEpoch();
         switch (message) {
             case StreamMessage.StreamOpened opened -> onStreamOpened(senderNodeId, opened);
-            case StreamMessage.AppendAck ack when ack.writerEpoch() == writerEpoch -> {
+            case StreamMessage.AppendAck ack
+            when ack.writerEpoch() == writerEpoch -> {
                 context.clusterClock.addSample(ack.clusterTimeMillis(), context.getMonotonicMillis());
                 session.stream.onAck(ack.sequence());
                 followLeader(senderNodeId, ack.term());
                 session.admission.retryParkedCalls();
             }
-            case StreamMessage.ShardDirective directive when directive.writerEpoch() == writerEpoch -> {
+            case StreamMessage.ShardDirective directive
+            when directive.writerEpoch() == writerEpoch -> {
                 followLeader(senderNodeId, directive.stamp().term());
                 session.execute(() -> session.repair.onDirective(directive));
             }
-            case StreamMessage.StreamClosed closed when closed.writerEpoch() == writerEpoch -> {
+            case StreamMessage.StreamClosed closed
+            when closed.writerEpoch() == writerEpoch -> {
                 LOG.warn("{} lost its stream in writer epoch {}", context.info.getName(), writerEpoch);
                 restartSession("lost its stream");
             }
-            case StreamMessage.NotLeader(int leaderReplica) when context.group.isLeader(senderNodeId) ->
-                session.stream.onLeaderLost(leaderReplica);
+            case StreamMessage.NotLeader(int leaderReplica)
+            when context.group.isLeader(senderNodeId) -> session.stream.onLeaderLost(leaderReplica);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
             case StreamMessage.LookupResult result when phase != Phase.RELEASING -> session.lookups.onResult(result);

@@ -24,7 +24,13 @@ final class ShardContext {
     private final long[] counts = new long[Counter.values().length];
     private long lastMessageId;
 
-    ShardContext(ShardInfo info, Topology topology, ShardOptions options, Environment environment, Store store, ServiceCode code) {
+    ShardContext(
+            ShardInfo info,
+            Topology topology,
+            ShardOptions options,
+            Environment environment,
+            Store store,
+            ServiceCode code) {
         this.info = info;
         this.topology = topology;
         this.options = options;

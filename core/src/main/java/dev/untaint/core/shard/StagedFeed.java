@@ -62,12 +62,18 @@ final class StagedFeed {
     private void extend(FeedItem.Extension extension) {
         Compensation previous = getCompensations(extension.key()).get(extension.field());
         if (previous == null) {
-            throw new IllegalStateException("the feed extends field " + extension.field() + ", which has no compensation");
+            throw new IllegalStateException(
+                    "the feed extends field " + extension.field() + ", which has no compensation");
         }
         // The decoder's list belongs to this feed, and copying it for each extension would take quadratic time.
         previous.operations().addAll(extension.operations());
         putCompensation(
-                new Compensation(previous.key(), previous.field(), extension.expectedVersion(), previous.base(), previous.operations()),
+                new Compensation(
+                        previous.key(),
+                        previous.field(),
+                        extension.expectedVersion(),
+                        previous.base(),
+                        previous.operations()),
                 extension.operations());
     }
 
@@ -98,7 +104,10 @@ final class StagedFeed {
 
     /** Returns why the feed cannot be applied, or an empty string. */
     String getProblem() {
-        return missingOperations.isEmpty() ? "" : "the service has no operation " + missingOperations.firstEntry().getValue();
+        return missingOperations.isEmpty()
+                ? ""
+                : "the service has no operation "
+                        + missingOperations.firstEntry().getValue();
     }
 
     /** Returns whether {@code reads} of {@code key} observe a field that has a compensation. */

@@ -34,7 +34,12 @@ final class StepRecorder {
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= session.repair.isUnderRepair(call.key, ops);
             session.queryBuffer.add(new QueryRead(
-                    call.request.id(), call.request.principal(), call.epoch, call.key, session.stream.getLastPosition(), ops));
+                    call.request.id(),
+                    call.request.principal(),
+                    call.epoch,
+                    call.key,
+                    session.stream.getLastPosition(),
+                    ops));
         }
     }
 
@@ -95,12 +100,14 @@ final class StepRecorder {
             switch (op) {
                 case Op.Put put -> replacedFields.add(put.field());
                 case Op.Apply apply -> appliedFields.add(apply.field());
-                case Op.FieldOp read when replacedFields.contains(read.field()) || addedFields.contains(read.field()) -> {}
+                case Op.FieldOp read
+                when replacedFields.contains(read.field()) || addedFields.contains(read.field()) -> {}
                 case Op.Add add -> {
                     addedFields.add(add.field());
                     observations.add(new Op.Get(add.field(), step.key.getVersion(add.field())));
                 }
-                case Op.AtLeast read when appliedFields.contains(read.field()) ->
+                case Op.AtLeast read
+                when appliedFields.contains(read.field()) ->
                     observations.add(new Op.Get(read.field(), step.key.getVersion(read.field())));
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> observations.add(op);
                 case Op.Send _, Op.Emit _ -> {}

@@ -169,15 +169,17 @@ final class StoreWriter {
     }
 
     private <T> void runTask(Task<T> task) {
-        context.environment.background().submit(
-                task.work(),
-                result -> context.events.execute(() -> {
-                    tasks.removeFirst();
-                    task.onSuccess().accept(result);
-                    running = false;
-                    runNextTask();
-                }),
-                error -> context.events.execute(() -> handleFailure(task, error)));
+        context.environment
+                .background()
+                .submit(
+                        task.work(),
+                        result -> context.events.execute(() -> {
+                            tasks.removeFirst();
+                            task.onSuccess().accept(result);
+                            running = false;
+                            runNextTask();
+                        }),
+                        error -> context.events.execute(() -> handleFailure(task, error)));
     }
 
     private void handleFailure(Task<?> task, RuntimeException error) {

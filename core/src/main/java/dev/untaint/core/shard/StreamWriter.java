@@ -211,7 +211,9 @@ final class StreamWriter {
                 batch.firstPosition,
                 batch.records.size(),
                 batch.encoded.toByteArray(),
-                releaseSent ? context.ids.getLastMillis() : context.ids.getRequestedLimitMillis(context.getClusterMillis()),
+                releaseSent
+                        ? context.ids.getLastMillis()
+                        : context.ids.getRequestedLimitMillis(context.getClusterMillis()),
                 // The summary describes the present, so it must not precede records that are still unsent.
                 unsent.isEmpty() ? session.createSummary() : null,
                 releaseSent);

@@ -95,7 +95,8 @@ public final class StoreLayout {
         }
         for (Op op : step.ops()) {
             switch (op) {
-                case Op.Write write -> sink.accept(createFieldWrite(step.key(), write.field(), position, write.after()));
+                case Op.Write write ->
+                    sink.accept(createFieldWrite(step.key(), write.field(), position, write.after()));
                 case Op.Send send -> {
                     byte[] value = StoredSend.CODEC.encode(new StoredSend(step.request(), step.epoch(), send));
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
