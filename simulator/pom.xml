@@ -17,5 +17,9 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-oracle</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,114 @@
+/** Derives a cluster, a workload and faults from a seed, runs them, heals, and checks every promise. */
+public final class RandomRun {
+    /** The promise of a violation that is an exception in a state machine. */
+    public static final String NO_EXCEPTION = "no exception";
+
+    private static final long STARTUP_MILLIS = 500;
+    private static final double MAX_CLOCK_DRIFT = 0.05;
+    private static final int MAX_MILESTONE_BURSTS = 40;
+    private static final long MAX_FAULTY_MILLIS = 40_000;
+
+    private final long seed;
+    private final EventQueue events;
+    private final Scale scale;
+    private final Simulation simulation;
+    private int burstCount;
+
+    /** The size of the cluster. */
+    public enum Scale {
+        /** 1 to 3 log groups and up to 6 shards. */
+        SMALL,
+        /** 30 log groups and 1,800 shards, of which some are always slow or down until the faults are healed. */
+        LARGE
+    }
+
+    /** {@code transcript} receives one line per message, fault and response, or is null. */
+    public RandomRun(long seed, Scale scale, @Nullable Consumer<String> transcript) {
+        this.seed = seed;
+        this.scale = scale;
+        events = new EventQueue(seed, transcript);
+        ClusterOptions options = drawOptions();
+        events.log(options::toString);
+        simulation = new Simulation(events, options);
+    }
+
+    /** Gives a test the chance to plant a bug in the environment before {@link #run}. */
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public RunResult run() {
+        List<Violation> violations;
+        try {
+            runWithFaults();
+            violations = simulation.finish();
+        } catch (RuntimeException | AssertionError error) {
+            StringWriter stackTrace = new StringWriter();
+            error.printStackTrace(new PrintWriter(stackTrace));
+            violations = List.of(new Violation(NO_EXCEPTION, stackTrace.toString()));
+        }
+        return new RunResult(
+                seed,
+                violations,
+                events.getMillis(),
+                simulation.getCluster().getDurableState().getEpoch(),
+                simulation.getClients().getRequests().stream().filter(ClientRequest::isAcknowledged).count());
+    }
+
+    private ClusterOptions drawOptions() {
+        RandomGenerator random = events.getRandom();
+        ShardOptions defaults = ShardOptions.DEFAULTS;
+        ShardOptions shardOptions = new ShardOptions(
+                defaults.limits(),
+                true,
+                events.drawElement(List.of(0L, 1_000L, defaults.cacheBytes())),
+                events.drawElement(List.of(1_500L, defaults.timeoutMillis())));
+        double drift = events.drawBoolean(0.5) ? MAX_CLOCK_DRIFT : 0;
+        if (scale == Scale.LARGE) {
+            return new ClusterOptions(30, 72, 25, ClusterOptions.LONG_RETENTION_MILLIS, drift, shardOptions);
+        }
+        long retentionMillis = events.drawBoolean(0.25) ? random.nextLong(1_000, 5_000) : ClusterOptions.LONG_RETENTION_MILLIS;
+        return new ClusterOptions(
+                random.nextInt(1, 4), random.nextInt(1, 4), random.nextInt(1, 3), retentionMillis, drift, shardOptions);
+    }
+
+    private List<ServiceKey> createKeys() {
+        ClusterOptions options = simulation.getCluster().getOptions();
+        int keyCount = scale == Scale.LARGE ? 3_000 : events.getRandom().nextInt(2, 16);
+        return IntStream.range(0, keyCount)
+                .mapToObj(key -> new ServiceKey(ClusterOptions.getServiceName(key % options.serviceCount()), "k" + key))
+                .toList();
+    }
+
+    private void runWithFaults() {
+        RandomGenerator random = events.getRandom();
+        Cluster cluster = simulation.getCluster();
+        var workload = new RandomWorkload(cluster, simulation.getClients(), simulation.getAdministrator(), createKeys());
+        long durationMicros = events.drawMicros(1_500, 10_000);
+        int requestCount = scale == Scale.LARGE ? 5_000 : random.nextInt(20, 120);
+        events.runFor(STARTUP_MILLIS);
+        long endMicros = events.getMicros() + durationMicros;
+        workload.start(durationMicros, requestCount);
+
+        FaultInjector faults = new FaultInjector(cluster, simulation.getSink(), random.nextInt(12));
+        for (int fault = random.nextInt(5); fault > 0; fault--) {
+            faults.scheduleFault(random.nextLong(durationMicros));
+        }
+        if (scale == Scale.LARGE) {
+            faults.startShardChurn();
+        }
+        double milestoneFaultProbability = random.nextDouble(0.4);
+        cluster.getNetwork().addFilter(new MilestoneDetector(envelope -> {
+            if (burstCount++ < MAX_MILESTONE_BURSTS) {
+                workload.submitBurst();
+            }
+            if (events.drawBoolean(milestoneFaultProbability)) {
+                faults.scheduleFaultAfter(envelope);
+            }
+        }));
+        while (events.getMicros() < endMicros || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
+            events.runFor(100);
+        }
+        faults.healAll();
+    }
+}

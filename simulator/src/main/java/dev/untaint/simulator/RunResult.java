@@ -1,0 +1,8 @@
+/** The outcome of one seed, with counts that show whether it exercised anything. */
+public record RunResult(
+        long seed, List<Violation> violations, long simulatedMillis, int committedRepairCount, long acknowledgedCount) {
+    @Override
+    public String toString() {
+        return "seed " + seed + ": " + (violations.isEmpty() ? "passed" : violations.getFirst());
+    }
+}

@@ -1,0 +1,128 @@
+/**
+ * A cluster with its clients, administrator and outside world. A caller drives it, heals its faults, and then calls
+ * {@link #finish}. One thread uses it, and nothing outside it influences a run.
+ */
+public final class Simulation {
+    private static final long CONVERGENCE_TIMEOUT_MILLIS = 120_000;
+    private static final long CONVERGENCE_POLL_MILLIS = 200;
+    private static final int MAX_FINAL_READ_ATTEMPTS = 50;
+
+    private final EventQueue events;
+    private final CallRegistry calls = new CallRegistry();
+    private final EffectSink sink;
+    private final Cluster cluster;
+    private final Clients clients;
+    private final Administrator administrator;
+
+    public Simulation(EventQueue events, ClusterOptions options) {
+        this.events = events;
+        sink = new EffectSink(events);
+        cluster = new Cluster(events, options, process -> new ProgramService(calls, sink, process));
+        cluster.getDurableState().addListener(calls::onDurable);
+        clients = new Clients(events, calls);
+        administrator = new Administrator(cluster);
+    }
+
+    public Cluster getCluster() {
+        return cluster;
+    }
+
+    public Clients getClients() {
+        return clients;
+    }
+
+    public Administrator getAdministrator() {
+        return administrator;
+    }
+
+    public EffectSink getSink() {
+        return sink;
+    }
+
+    /** Submits {@code program} to the newest process of its key's owner. */
+    public ClientRequest submit(String principal, Program program) {
+        ShardNode owner = cluster.getOwner(program.target().service(), program.target().key());
+        return clients.submit(owner.getNewestInstance(), principal, program);
+    }
+
+    /** Waits until no work is left, reads every key, and returns the violations of all promises. */
+    public List<Violation> finish() {
+        long deadlineMillis = events.getMillis() + CONVERGENCE_TIMEOUT_MILLIS;
+        // Work can be in transit at one poll, such as a send that is not yet durable, so two polls must agree.
+        for (int idlePollCount = 0; idlePollCount < 2; events.runFor(CONVERGENCE_POLL_MILLIS)) {
+            Optional<String> work = findUnfinishedWork();
+            idlePollCount = work.isPresent() ? 0 : idlePollCount + 1;
+            if (work.isPresent() && events.getMillis() > deadlineMillis) {
+                return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "no convergence: " + work.get()));
+            }
+        }
+        List<ClientRequest> finalReads = readKeys(new ReferenceModel(cluster.getDurableState()).getWrittenKeys());
+        if (!finalReads.stream().allMatch(ClientRequest::isAcknowledged)) {
+            return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "the final reads failed: " + finalReads));
+        }
+        RunRecord run = new RunRecord(
+                cluster,
+                new ReferenceModel(cluster.getDurableState()),
+                calls,
+                clients.getRequests().stream().filter(ClientRequest::isAcknowledged).toList(),
+                finalReads,
+                sink.getDeliveries(),
+                administrator);
+        List<Violation> violations = new ArrayList<>();
+        for (Invariant invariant : Invariant.ALL) {
+            invariant.check(run, description -> violations.add(new Violation(invariant.getPromise(), description)));
+        }
+        return violations;
+    }
+
+    private Optional<String> findUnfinishedWork() {
+        DurableState durableState = cluster.getDurableState();
+        return Stream.<Stream<?>>of(
+                        Stream.of("an administrator's command").filter(_ -> administrator.hasPendingCommands()),
+                        durableState.getRepairs().stream().filter(Simulation::isUnfinished),
+                        clients.getRequests().stream().filter(ClientRequest::isPending),
+                        durableState.getStreams().stream().filter(stream -> hasWork(stream.summary(), durableState)),
+                        cluster.getShardNodes().stream()
+                                .map(node -> Map.entry(node.getInfo(), node.getNewestInstance().shard().getMetrics()))
+                                .filter(entry -> isBusy(entry.getValue())))
+                .flatMap(work -> work.limit(1))
+                .findFirst()
+                .map(Object::toString);
+    }
+
+    boolean hasUnfinishedRepair() {
+        return administrator.hasPendingCommands()
+                || cluster.getDurableState().getRepairs().stream().anyMatch(Simulation::isUnfinished);
+    }
+
+    private static boolean isUnfinished(Repair repair) {
+        return switch (repair.state()) {
+            case Repair.Unapplied _ -> repair.plan() == null;
+            case Repair.Queued _, Repair.Committed _ -> true;
+            case Repair.Done _, Repair.Cancelled _ -> false;
+        };
+    }
+
+    private static boolean hasWork(StreamSummary summary, DurableState durableState) {
+        return summary.pendingSends() + summary.pendingEffects() > 0 || summary.finishedEpoch() < durableState.getEpoch();
+    }
+
+    private static boolean isBusy(ShardMetrics metrics) {
+        return !metrics.serving() || metrics.activeCalls() + metrics.pendingSends() + metrics.pendingEffects() > 0;
+    }
+
+    /** A read can fail once even now, when it is the first to reach a damaged store. */
+    private List<ClientRequest> readKeys(Set<ServiceKey> keys) {
+        List<ClientRequest> reads = keys.stream()
+                .map(key -> submit("auditor", Program.createQuery(key, new Instruction.GetAll())))
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (int attempt = 0; attempt < MAX_FINAL_READ_ATTEMPTS; attempt++) {
+            events.runFor(CONVERGENCE_POLL_MILLIS);
+            if (reads.stream().allMatch(ClientRequest::isAcknowledged)) {
+                break;
+            }
+            reads.replaceAll(read -> read.isAcknowledged() || read.isPending() ? read : submit("auditor", read.getProgram()));
+        }
+        return reads;
+    }
+}

@@ -1,0 +1,55 @@
+/** Runs a range of seeds on all cores, or replays one with its transcript. */
+@CommandLine.Command(
+        name = "simulator",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        description = "Simulates the cluster under faults. Exits with status 1 if a seed breaks a promise.")
+public final class SimulatorMain implements Callable<Integer> {
+    @CommandLine.Option(names = "--first-seed", description = "The first seed of the range.")
+    private long firstSeed;
+
+    @CommandLine.Option(names = "--seed-count", description = "The number of seeds.")
+    private int seedCount = 2_000;
+
+    @CommandLine.Option(names = "--scale", description = "One of ${COMPLETION-CANDIDATES}.")
+    private RandomRun.Scale scale = RandomRun.Scale.SMALL;
+
+    @CommandLine.Option(names = "--replay", paramLabel = "SEED", description = "Prints the transcript of one seed.")
+    private @Nullable Long replayedSeed;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new SimulatorMain()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+    }
+
+    /** Runs {@code seedCount} seeds in parallel, and returns their results in order. */
+    static Stream<RunResult> runSeeds(long firstSeed, int seedCount, RandomRun.Scale scale) {
+        return LongStream.range(firstSeed, firstSeed + seedCount)
+                .parallel()
+                .mapToObj(seed -> new RandomRun(seed, scale, null).run());
+    }
+
+    @Override
+    public Integer call() {
+        if (replayedSeed != null) {
+            List<Violation> violations = new RandomRun(replayedSeed, scale, System.out::println).run().violations();
+            violations.forEach(System.out::println);
+            return violations.isEmpty() ? 0 : 1;
+        }
+        List<RunResult> results = runSeeds(firstSeed, seedCount, scale)
+                .peek(result -> {
+                    if (!result.violations().isEmpty()) {
+                        System.out.println(result);
+                    }
+                })
+                .toList();
+        long failedCount = results.stream().filter(result -> !result.violations().isEmpty()).count();
+        System.out.printf(
+                "%d seeds, %d failed: %d simulated seconds, %d committed repairs, %d acknowledged requests%n",
+                results.size(),
+                failedCount,
+                results.stream().mapToLong(RunResult::simulatedMillis).sum() / 1_000,
+                results.stream().mapToLong(RunResult::committedRepairCount).sum(),
+                results.stream().mapToLong(RunResult::acknowledgedCount).sum());
+        return failedCount == 0 ? 0 : 1;
+    }
+}

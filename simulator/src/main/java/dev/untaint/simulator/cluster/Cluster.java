@@ -1,0 +1,127 @@
+/** The nodes, logs and network of one simulation. The constructor starts every node. */
+public final class Cluster {
+    private static final long MAX_CLOSURE_SIZE = 1_000_000;
+
+    private final EventQueue events;
+    private final ClusterOptions options;
+    private final Topology topology;
+    private final SimulatedNetwork network;
+    private final Function<SimulatedProcess, ServiceCode> serviceFactory;
+    private final DurableState durableState;
+    private final List<ReplicaSet<LogGroup>> groupLogs = new ArrayList<>();
+    private final ReplicaSet<Coordinator> metadataLog;
+    private final List<LogNode> logNodes = new ArrayList<>();
+    private final List<ShardNode> shardNodes = new ArrayList<>();
+
+    public Cluster(EventQueue events, ClusterOptions options, Function<SimulatedProcess, ServiceCode> serviceFactory) {
+        this.events = events;
+        this.options = options;
+        this.serviceFactory = serviceFactory;
+        topology = options.createTopology();
+        network = new SimulatedNetwork(events);
+        SimulatedProcess inertProcess = new SimulatedProcess(events, createClock());
+        inertProcess.crash();
+        durableState = new DurableState(events, createContext(NodeIds.ofLogNode(0, 0), inertProcess));
+        metadataLog = new ReplicaSet<>(
+                "metadata group",
+                events,
+                network,
+                (node, log) -> new Coordinator(node, log, MetadataSnapshot.EMPTY),
+                Cluster::saveCoordinator,
+                durableState::applyMetadataEntry);
+        for (int group = 0; group < options.groupCount(); group++) {
+            startGroup(group);
+        }
+        topology.getShards().forEach(shard -> shardNodes.add(new ShardNode(this, shard)));
+    }
+
+    private void startGroup(int group) {
+        groupLogs.add(new ReplicaSet<>(
+                "log group " + group,
+                events,
+                network,
+                (node, log) -> new LogGroup(node, log, GroupSnapshot.EMPTY, new MemoryHistory(node.topology())),
+                Cluster::saveGroup,
+                commands -> durableState.applyGroupEntry(group, commands)));
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            logNodes.add(new LogNode(this, NodeIds.ofLogNode(group, replica)));
+        }
+    }
+
+    private static Checkpoint<Coordinator> saveCoordinator(Coordinator coordinator) {
+        Codec<MetadataSnapshot> codec = Codecs.get(MetadataSnapshot.class);
+        MetadataSnapshot snapshot = coordinator.createSnapshot();
+        return (node, log) -> new Coordinator(node, log, codec.decode(codec.encode(snapshot)));
+    }
+
+    private static Checkpoint<LogGroup> saveGroup(LogGroup group) {
+        Codec<GroupSnapshot> codec = Codecs.get(GroupSnapshot.class);
+        GroupSnapshot snapshot = group.createSnapshot();
+        MemoryHistory history = ((MemoryHistory) group.getHistory()).copy();
+        return (node, log) -> new LogGroup(node, log, codec.decode(codec.encode(snapshot)), history.copy());
+    }
+
+    /** The extreme rates are the ones that test leases, so a clock is exact, fastest or slowest. */
+    MachineClock createClock() {
+        return new MachineClock(events, options.maxClockDrift() * events.getRandom().nextInt(-1, 2));
+    }
+
+    LogNodeContext createContext(int nodeId, SimulatedProcess process) {
+        Environment environment = network.createEnvironment(nodeId, process);
+        ClusterClock clock = new ClusterClock(nodeId, this::getTopology, environment);
+        return new LogNodeContext(
+                nodeId, this::getTopology, environment, clock, options.retentionMillis(), MAX_CLOSURE_SIZE);
+    }
+
+    ServiceCode createServiceCode(SimulatedProcess process) {
+        return serviceFactory.apply(process);
+    }
+
+    public EventQueue getEvents() {
+        return events;
+    }
+
+    public ClusterOptions getOptions() {
+        return options;
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public DurableState getDurableState() {
+        return durableState;
+    }
+
+    public ReplicaSet<LogGroup> getGroupLog(int group) {
+        return groupLogs.get(group);
+    }
+
+    public ReplicaSet<Coordinator> getMetadataLog() {
+        return metadataLog;
+    }
+
+    public List<LogNode> getLogNodes() {
+        return logNodes;
+    }
+
+    public List<LogNode> getMetadataNodes() {
+        return logNodes.subList(0, NodeIds.REPLICA_COUNT);
+    }
+
+    public List<ShardNode> getShardNodes() {
+        return shardNodes;
+    }
+
+    public Node getNode(int nodeId) {
+        return NodeIds.isLogNode(nodeId) ? logNodes.get(nodeId - NodeIds.ofLogNode(0, 0)) : shardNodes.get(nodeId);
+    }
+
+    public ShardNode getOwner(String service, String key) {
+        return shardNodes.get(Objects.requireNonNull(topology.findOwner(service, key)).id());
+    }
+}

@@ -1,0 +1,31 @@
+/**
+ * The shape of a simulated cluster. Services are named {@code s0}, {@code s1} and so on.
+ *
+ * @param maxClockDrift each machine's monotonic clock is fast or slow by up to this fraction
+ */
+public record ClusterOptions(
+        int groupCount,
+        int serviceCount,
+        int shardsPerService,
+        long retentionMillis,
+        double maxClockDrift,
+        ShardOptions shardOptions) {
+    public static final long LONG_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
+    public static String getServiceName(int service) {
+        return "s" + service;
+    }
+
+    /** Returns whether history can expire during a run. */
+    public boolean hasShortRetention() {
+        return retentionMillis < LONG_RETENTION_MILLIS;
+    }
+
+    Topology createTopology() {
+        List<ShardInfo> shards = IntStream.range(0, serviceCount * shardsPerService)
+                .mapToObj(id ->
+                        new ShardInfo(id, getServiceName(id / shardsPerService), id % shardsPerService, id % groupCount))
+                .toList();
+        return new Topology(groupCount, shards);
+    }
+}

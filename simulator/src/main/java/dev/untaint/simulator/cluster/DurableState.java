@@ -1,0 +1,123 @@
+/**
+ * What the logs have committed. It applies each entry, at the instant of its commit, to a follower that no fault
+ * reaches, and keeps every record even after it has expired.
+ */
+public final class DurableState {
+    /** The timestamp of something that has not happened. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private final EventQueue events;
+    private final Topology topology;
+    private final List<LogGroup> groups = new ArrayList<>();
+    private final Coordinator coordinator;
+    private final List<DurableRecord> records = new ArrayList<>();
+    private final List<Long> commitTimestamps = new ArrayList<>();
+    private final List<Long> doneTimestamps = new ArrayList<>();
+    private final List<Consumer<DurableRecord>> listeners = new ArrayList<>();
+
+    /** The followers never lead, so they never propose. */
+    private static final class UnusedLog implements ReplicatedLog {
+        @Override
+        public void propose(long term, byte[] command) {
+            throw new IllegalStateException("a follower proposed a command for term " + term);
+        }
+
+        @Override
+        public long getPendingBytes() {
+            return 0;
+        }
+
+        @Override
+        public int getLeaderReplica() {
+            return -1;
+        }
+
+        @Override
+        public String getProblem() {
+            return "";
+        }
+
+        @Override
+        public void reportCorruption(String reason) {
+            throw new IllegalStateException("a follower reported corruption: " + reason);
+        }
+    }
+
+    DurableState(EventQueue events, LogNodeContext node) {
+        this.events = events;
+        topology = node.topology().get();
+        coordinator = new Coordinator(node, new UnusedLog(), MetadataSnapshot.EMPTY);
+        for (int group = 0; group < topology.getGroupCount(); group++) {
+            groups.add(new LogGroup(node, new UnusedLog(), GroupSnapshot.EMPTY, new MemoryHistory(node.topology())));
+        }
+    }
+
+    public void addListener(Consumer<DurableRecord> listener) {
+        listeners.add(listener);
+    }
+
+    void applyGroupEntry(int group, List<byte[]> commands) {
+        History history = groups.get(group).getHistory();
+        long fromOffset = history.getEndOffset();
+        groups.get(group).apply(commands);
+        long timestamp = events.createTimestamp();
+        history.scan(fromOffset, history.getEndOffset(), stored -> {
+            var record =
+                    new DurableRecord(timestamp, topology.getShard(stored.shardId()), stored.position(), stored.record());
+            events.log(() -> "durable on " + stored.shardId() + " at " + stored.position() + ": "
+                    + stored.record());
+            records.add(record);
+            listeners.forEach(listener -> listener.accept(record));
+            return true;
+        });
+    }
+
+    void applyMetadataEntry(List<byte[]> commands) {
+        coordinator.apply(commands);
+        for (Repair repair : getRepairs()) {
+            events.log(() -> "durable: repair " + repair.id() + " is " + repair.state());
+            Repair.Committed commit = repair.findCommit();
+            if (commit != null && commit.epoch() > commitTimestamps.size()) {
+                commitTimestamps.add(events.createTimestamp());
+            }
+            if (repair.state() instanceof Repair.Done done && done.commit().epoch() > doneTimestamps.size()) {
+                doneTimestamps.add(events.createTimestamp());
+            }
+        }
+    }
+
+    /** Returns the records of all streams in commit order, without query batches. */
+    public List<DurableRecord> getRecords() {
+        return records;
+    }
+
+    public List<Repair> getRepairs() {
+        return coordinator.listStatuses().stream().map(RepairStatus::repair).toList();
+    }
+
+    /** Returns the number of committed repairs. */
+    public int getEpoch() {
+        return commitTimestamps.size();
+    }
+
+    public int getDoneEpoch() {
+        return doneTimestamps.size();
+    }
+
+    public long getCommitTimestamp(int epoch) {
+        return epoch <= commitTimestamps.size() ? commitTimestamps.get(epoch - 1) : NEVER;
+    }
+
+    public long getDoneTimestamp(int epoch) {
+        return epoch <= doneTimestamps.size() ? doneTimestamps.get(epoch - 1) : NEVER;
+    }
+
+    /** Returns the committed closures that {@code group} has saved, in epoch order. */
+    public List<Closure> getClosures(int group) {
+        return groups.get(group).getClosuresBefore(Integer.MAX_VALUE);
+    }
+
+    public List<StreamState> getStreams() {
+        return groups.stream().flatMap(group -> group.getStreams().stream()).toList();
+    }
+}

@@ -1,0 +1,75 @@
+/** A log node: a replica of its log group and, in group 0, of the metadata group. */
+public final class LogNode implements Node {
+    private final Cluster cluster;
+    private final int nodeId;
+    private final MachineClock clock;
+    private Instance instance;
+
+    private record Instance(
+            SimulatedProcess process,
+            LogNodeContext context,
+            Replica<LogGroup> group,
+            @Nullable Replica<Coordinator> metadata) {
+
+        void onMessage(Envelope envelope) {
+            if (envelope.message() instanceof ControlMessage.TimeSample sample) {
+                context.clusterClock().onSample(envelope.sender(), sample);
+            } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
+                Objects.requireNonNull(metadata).getStateMachine().onReport(envelope.sender(), report);
+            } else {
+                group.getStateMachine().onMessage(envelope.sender(), envelope.message());
+            }
+        }
+    }
+
+    LogNode(Cluster cluster, int nodeId) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
+        clock = cluster.createClock();
+        instance = startInstance(false);
+    }
+
+    private Instance startInstance(boolean isWiped) {
+        SimulatedProcess process = new SimulatedProcess(cluster.getEvents(), clock);
+        LogNodeContext context = cluster.createContext(nodeId, process);
+        int group = NodeIds.getGroup(nodeId);
+        Instance started = new Instance(
+                process,
+                context,
+                cluster.getGroupLog(group).startReplica(context, process, isWiped),
+                group == NodeIds.METADATA_GROUP ? cluster.getMetadataLog().startReplica(context, process, isWiped) : null);
+        cluster.getNetwork().attach(nodeId, new SimulatedNetwork.Endpoint(process, started::onMessage, _ -> {}));
+        return started;
+    }
+
+    /** The node must belong to the metadata group. */
+    public Coordinator getCoordinator() {
+        return Objects.requireNonNull(instance.metadata()).getStateMachine();
+    }
+
+    public long getClusterTimeMillis() {
+        return instance.context().clusterClock().getMillis();
+    }
+
+    @Override
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    @Override
+    public MachineClock getClock() {
+        return clock;
+    }
+
+    @Override
+    public SimulatedProcess getProcess() {
+        return instance.process();
+    }
+
+    @Override
+    public void restart(SimulatedStore.Recovery recovery) {
+        if (getProcess().isCrashed()) {
+            instance = startInstance(recovery == SimulatedStore.Recovery.WIPED);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+/** A machine that runs a process of the cluster. */
+public sealed interface Node permits LogNode, ShardNode {
+    int getNodeId();
+
+    MachineClock getClock();
+
+    /** Returns the newest process, which may have crashed. */
+    SimulatedProcess getProcess();
+
+    /** Starts a new process if the newest one has crashed. */
+    void restart(SimulatedStore.Recovery recovery);
+}

@@ -1,0 +1,85 @@
+/** A shard's store, which can fill up, get damaged, or come back from a crash in an earlier state. */
+public final class SimulatedStore implements Store {
+    private static final double FLUSH_PROBABILITY = 0.2;
+
+    /** What a restarted process finds on its disk. */
+    public enum Recovery {
+        INTACT,
+        UNFLUSHED_LOST,
+        ROLLED_BACK,
+        WIPED
+    }
+
+    private final EventQueue events;
+    private final List<InMemoryStore> flushedImages = new ArrayList<>(List.of(new InMemoryStore()));
+    private InMemoryStore contents = new InMemoryStore();
+    private UnaryOperator<List<Mutation>> writeFilter = UnaryOperator.identity();
+    private boolean isFull;
+    private boolean isCorrupt;
+
+    public SimulatedStore(EventQueue events) {
+        this.events = events;
+    }
+
+    public void recover(Recovery recovery) {
+        contents = switch (recovery) {
+            case INTACT -> contents;
+            case UNFLUSHED_LOST -> flushedImages.getLast().copy();
+            case ROLLED_BACK -> events.drawElement(flushedImages).copy();
+            case WIPED -> new InMemoryStore();
+        };
+    }
+
+    public void setFull(boolean isFull) {
+        this.isFull = isFull;
+    }
+
+    /** Makes every access fail its checksum until the store is wiped. */
+    public void corrupt() {
+        isCorrupt = true;
+    }
+
+    /** Lets a test break the contract of {@link Store#write}. */
+    public void setWriteFilter(UnaryOperator<List<Mutation>> writeFilter) {
+        this.writeFilter = writeFilter;
+    }
+
+    @Override
+    public long getAppliedPosition() {
+        return getVerifiedContents().getAppliedPosition();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return getVerifiedContents().get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+        getVerifiedContents().scan(prefix, visitor);
+    }
+
+    @Override
+    public void write(List<Mutation> mutations, long appliedPosition) {
+        if (isFull) {
+            throw new UncheckedIOException(new IOException("the simulated disk is full"));
+        }
+        getVerifiedContents().write(writeFilter.apply(mutations), appliedPosition);
+        if (events.drawBoolean(FLUSH_PROBABILITY)) {
+            flushedImages.add(contents.copy());
+        }
+    }
+
+    @Override
+    public void wipe() {
+        contents.wipe();
+        isCorrupt = false;
+    }
+
+    private InMemoryStore getVerifiedContents() {
+        if (isCorrupt) {
+            throw new CorruptStoreException("the simulated store is damaged", new IOException("checksum mismatch"));
+        }
+        return contents;
+    }
+}

@@ -1,0 +1,5 @@
+/** Simulated time, processes, network, replicated log and stores. */
+@NullMarked
+package dev.untaint.simulator.environment;
+
+import org.jspecify.annotations.NullMarked;

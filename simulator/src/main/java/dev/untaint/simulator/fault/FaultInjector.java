@@ -1,0 +1,233 @@
+/** Injects random faults, each of which ends by itself after a random time or at {@link #healAll}. */
+public final class FaultInjector {
+    private static final double MAX_DURATION_MILLIS = 9_000;
+    private static final long CHURN_INTERVAL_MICROS = 1_000_000;
+    private static final long MAX_WALL_OFFSET_MILLIS = 3_600_000;
+
+    /** The kinds of faults. One that concerns only shards takes a random shard in place of a log node. */
+    private enum Kind {
+        CRASH,
+        PAUSE,
+        PARTITION,
+        UNRELIABLE_NETWORK,
+        DROPPED_MESSAGE_TYPE,
+        ELECTION,
+        STALLED_LOG,
+        CLOCK_JUMP,
+        POWER_LOSS,
+        FAILING_EFFECTS,
+        SHARD_STOP,
+        SHARD_REPLACEMENT,
+        SHARD_DISK_FULL,
+        SHARD_DISK_CORRUPT
+    }
+
+    private final Cluster cluster;
+    private final EventQueue events;
+    private final EffectSink sink;
+    private final List<Kind> kinds = new ArrayList<>(List.of(Kind.CRASH));
+    private final Map<Long, Runnable> recoveries = new TreeMap<>();
+    /** Cluster time is a median of three, so it tolerates one wrong clock in the metadata group. */
+    private final LogNode skewedMetadataNode;
+
+    private int remainingCount;
+    private boolean isHealed;
+
+    public FaultInjector(Cluster cluster, EffectSink sink, int maxFaultCount) {
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        this.sink = sink;
+        remainingCount = maxFaultCount;
+        skewedMetadataNode = events.drawElement(cluster.getMetadataNodes());
+        Stream.of(Kind.values()).filter(_ -> events.drawBoolean(0.5)).forEach(kinds::add);
+    }
+
+    /** Schedules a fault on a random node; a log node that is drawn is usually a leader. */
+    public void scheduleFault(long delayMicros) {
+        events.schedule(delayMicros, () -> injectFault(drawNode()));
+    }
+
+    /** Schedules a fault that closely follows a message, usually on its sender or receiver. */
+    public void scheduleFaultAfter(Envelope envelope) {
+        Node node = events.drawElement(
+                List.of(cluster.getNode(envelope.sender()), cluster.getNode(envelope.receiver()), drawNode()));
+        events.schedule(events.drawMicros(0.02, 15), () -> injectFault(node));
+    }
+
+    /** Keeps a few shards paused or down at every moment, as in a large fleet, in addition to the other faults. */
+    public void startShardChurn() {
+        if (!isHealed) {
+            events.schedule(CHURN_INTERVAL_MICROS, this::startShardChurn);
+            startTimedFault(events.drawBoolean(0.5) ? Kind.PAUSE : Kind.CRASH, events.drawElement(cluster.getShardNodes()));
+        }
+    }
+
+    /** Ends every fault, and injects no more. */
+    public void healAll() {
+        isHealed = true;
+        events.log(() -> "FAULT all healed");
+        List.copyOf(recoveries.keySet()).forEach(this::recover);
+    }
+
+    private Node drawNode() {
+        if (events.drawBoolean(0.5)) {
+            return events.drawElement(cluster.getShardNodes());
+        }
+        Replica<?> leader = events.drawBoolean(0.7) ? drawLog().findLeader() : null;
+        return leader != null ? cluster.getNode(leader.getNodeId()) : events.drawElement(cluster.getLogNodes());
+    }
+
+    private ReplicaSet<?> drawLog() {
+        int group = events.getRandom().nextInt(-1, cluster.getOptions().groupCount());
+        return group < 0 ? cluster.getMetadataLog() : cluster.getGroupLog(group);
+    }
+
+    private void injectFault(Node node) {
+        if (!isHealed && remainingCount > 0) {
+            remainingCount--;
+            startTimedFault(events.drawElement(kinds), node);
+        }
+    }
+
+    private void startTimedFault(Kind kind, Node node) {
+        long durationMicros = events.drawBoolean(0.4)
+                ? events.drawMicros(2_500, MAX_DURATION_MILLIS)
+                : events.drawMicros(2, MAX_DURATION_MILLIS);
+        long faultId = events.createTimestamp();
+        events.log(() -> "FAULT " + faultId + ": " + kind + " on " + node.getNodeId() + " for " + durationMicros + " us");
+        recoveries.put(faultId, startFault(kind, node));
+        events.schedule(durationMicros, () -> recover(faultId));
+    }
+
+    private void recover(long faultId) {
+        Runnable recovery = recoveries.remove(faultId);
+        if (recovery != null) {
+            events.log(() -> "FAULT " + faultId + " ends");
+            recovery.run();
+        }
+    }
+
+    /** Returns the action that ends the fault. */
+    private Runnable startFault(Kind kind, Node node) {
+        return switch (kind) {
+            case CRASH -> crashNodes(List.of(node));
+            case POWER_LOSS -> crashNodes(Stream.<Node>concat(cluster.getLogNodes().stream(), Stream.of(node)).toList());
+            case PAUSE -> pauseProcess(node.getProcess());
+            case PARTITION -> cluster.getNetwork().addPartition(drawPartition(node.getNodeId()));
+            case UNRELIABLE_NETWORK -> degradeNetwork();
+            case DROPPED_MESSAGE_TYPE -> dropMessageTypes(node.getNodeId());
+            case ELECTION -> {
+                drawLog().electLeader();
+                yield () -> {};
+            }
+            case STALLED_LOG -> {
+                ReplicaSet<?> log = drawLog();
+                log.setStalled(true);
+                yield () -> log.setStalled(false);
+            }
+            case CLOCK_JUMP -> shiftClock(cluster.getMetadataNodes().contains(node) ? skewedMetadataNode : node);
+            case FAILING_EFFECTS -> {
+                sink.setFailureProbability(events.getRandom().nextDouble());
+                yield () -> sink.setFailureProbability(0);
+            }
+            case SHARD_STOP -> stopShard(selectShard(node));
+            case SHARD_REPLACEMENT -> replaceShard(selectShard(node));
+            case SHARD_DISK_FULL -> {
+                SimulatedStore store = selectShard(node).getNewestInstance().store();
+                store.setFull(true);
+                yield () -> store.setFull(false);
+            }
+            case SHARD_DISK_CORRUPT -> {
+                selectShard(node).getNewestInstance().store().corrupt();
+                yield () -> {};
+            }
+        };
+    }
+
+    private ShardNode selectShard(Node node) {
+        return node instanceof ShardNode shard ? shard : events.drawElement(cluster.getShardNodes());
+    }
+
+    private Runnable crashNodes(List<Node> nodes) {
+        nodes.forEach(node -> node.getProcess().crash());
+        return () -> nodes.forEach(this::restartNode);
+    }
+
+    private void restartNode(Node node) {
+        SimulatedStore.Recovery recovery = events.drawElement(List.of(SimulatedStore.Recovery.values()));
+        events.log(() -> "FAULT restart of " + node.getNodeId() + ", " + recovery);
+        node.restart(recovery);
+    }
+
+    private static Runnable pauseProcess(SimulatedProcess process) {
+        process.pause();
+        return process::resume;
+    }
+
+    /** Cuts the node off from a random set of peers, in one direction or both. */
+    private SimulatedNetwork.Partition drawPartition(int nodeId) {
+        IntPredicate isCut = events.drawElement(List.of(
+                _ -> true, NodeIds::isLogNode, peer -> !NodeIds.isLogNode(peer), drawSubset()));
+        boolean blocksOutgoing = events.drawBoolean(0.7);
+        boolean blocksIncoming = !blocksOutgoing || events.drawBoolean(0.5);
+        return (sender, receiver) -> (blocksOutgoing && sender == nodeId && isCut.test(receiver))
+                || (blocksIncoming && receiver == nodeId && isCut.test(sender));
+    }
+
+    private IntPredicate drawSubset() {
+        long mask = events.getRandom().nextLong();
+        return element -> (mask >>> Math.floorMod(element, Long.SIZE - 1) & 1) != 0;
+    }
+
+    private Runnable degradeNetwork() {
+        RandomGenerator random = events.getRandom();
+        cluster.getNetwork()
+                .setConditions(new NetworkConditions(random.nextDouble(0.2), random.nextDouble(0.4), random.nextDouble(0.3)));
+        return () -> cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
+    }
+
+    /** Holds back a quarter of the message types of one node, and finally delivers them late or never. */
+    private Runnable dropMessageTypes(int nodeId) {
+        IntPredicate isSelected = drawSubset().and(drawSubset());
+        List<Envelope> held = new ArrayList<>();
+        Runnable removeFilter = cluster.getNetwork().addFilter(envelope -> {
+            boolean isHeld = (envelope.sender() == nodeId || envelope.receiver() == nodeId)
+                    && isSelected.test(envelope.message().getClass().getName().hashCode());
+            if (isHeld) {
+                held.add(envelope);
+            }
+            return isHeld ? null : envelope;
+        });
+        return () -> {
+            removeFilter.run();
+            held.stream().filter(_ -> events.drawBoolean(0.5)).forEach(cluster.getNetwork()::inject);
+        };
+    }
+
+    private Runnable shiftClock(Node node) {
+        long magnitudeMillis = events.drawMicros(10, MAX_WALL_OFFSET_MILLIS) / EventQueue.MICROS_PER_MILLI;
+        long offsetMillis = events.drawBoolean(0.5) ? magnitudeMillis : -magnitudeMillis;
+        events.log(() -> "FAULT wall clock of " + node.getNodeId() + " is off by " + offsetMillis + " ms");
+        node.getClock().setWallOffsetMillis(offsetMillis);
+        return () -> node.getClock().setWallOffsetMillis(0);
+    }
+
+    private Runnable stopShard(ShardNode node) {
+        ShardNode.Instance instance = node.getNewestInstance();
+        SimulatedProcess process = instance.process();
+        process.executeAfter(0, () -> instance.shard().stop(() -> events.schedule(0, process::crash)));
+        return () -> {
+            process.crash();
+            restartNode(node);
+        };
+    }
+
+    /** Starts a second process for the shard, and kills the first only when the fault ends. */
+    private Runnable replaceShard(ShardNode node) {
+        SimulatedProcess previous = node.getProcess();
+        Runnable resume = events.drawBoolean(0.5) ? pauseProcess(previous) : () -> {};
+        events.schedule(events.drawMicros(100, MAX_DURATION_MILLIS), resume);
+        node.startReplacement();
+        return previous::crash;
+    }
+}

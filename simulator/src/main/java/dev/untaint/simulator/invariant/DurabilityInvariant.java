@@ -1,0 +1,76 @@
+/**
+ * P1: nothing is acknowledged, shown to a client or executed as an effect before it, and all that it may depend on, is
+ * durable. A child request runs exactly once.
+ */
+final class DurabilityInvariant implements Invariant {
+    @Override
+    public String getPromise() {
+        return "P1";
+    }
+
+    @Override
+    public void check(RunRecord run, Consumer<String> report) {
+        run.calls().getUnexplainedRecords().forEach(record -> report.accept("no execution produced " + record));
+        run.acknowledgedRequests().forEach(request -> checkResponse(run, request, report));
+        run.calls().getDurableSteps().forEach(step -> checkDependencies(step, report));
+        checkEffectAttempts(run, report);
+        checkChildRequests(run, report);
+    }
+
+    private static void checkResponse(RunRecord run, ClientRequest request, Consumer<String> report) {
+        for (ExecutedStep step : request.getSteps()) {
+            if (!request.getProgram().isQuery()) {
+                if (step.getDurableTimestamp() > request.getEndTimestamp()) {
+                    report.accept(request + " was acknowledged before " + step + " was durable");
+                }
+            } else if (IntStream.rangeClosed(0, run.getDurableState().getEpoch())
+                    .noneMatch(epoch -> run.model().explainsQueryStep(step, request, epoch))) {
+                report.accept(request + " showed values that were stale or not durable: " + step);
+            }
+        }
+    }
+
+    private static void checkDependencies(ExecutedStep step, Consumer<String> report) {
+        var record = (StreamRecord.Step) Objects.requireNonNull(step.findRecord()).record();
+        if (record.ops().stream().noneMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit)) {
+            return;
+        }
+        for (ExecutedStep dependency : step.getDependencies()) {
+            if (dependency.getDurableTimestamp() > step.getDurableTimestamp()) {
+                report.accept(step + " became durable before its dependency, " + dependency);
+            }
+        }
+    }
+
+    private static void checkEffectAttempts(RunRecord run, Consumer<String> report) {
+        Map<Long, Long> attemptTimestamps = new HashMap<>();
+        run.forEachRecord(
+                StreamRecord.EffectAttempted.class,
+                (durable, attempt) -> attemptTimestamps.putIfAbsent(attempt.effectId(), durable.timestamp()));
+        for (EffectSink.Delivery delivery : run.deliveries()) {
+            if (attemptTimestamps.getOrDefault(delivery.effectId(), DurableState.NEVER) > delivery.timestamp()) {
+                report.accept(delivery + " started before its attempt record was durable");
+            }
+        }
+    }
+
+    private static void checkChildRequests(RunRecord run, Consumer<String> report) {
+        Map<Long, Integer> startCounts = new TreeMap<>();
+        run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
+            if (step.childDueMillis() != 0) {
+                startCounts.merge(step.request().id(), 1, Integer::sum);
+            }
+        });
+        run.forEachOp(Op.Send.class, (step, send) -> {
+            RequestInfo sender = step.request();
+            RequestInfo child = new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId());
+            boolean isUndone = run.model().isMember(child.id())
+                    || run.model().getClosures().stream().anyMatch(closure -> closure.selector().matches(child));
+            int startCount = Objects.requireNonNullElse(startCounts.remove(child.id()), 0);
+            if (startCount > 1 || (startCount == 0 && !isUndone)) {
+                report.accept("child request " + child.id() + " started " + startCount + " times");
+            }
+        });
+        startCounts.keySet().forEach(id -> report.accept("child request " + id + " ran without a durable send"));
+    }
+}

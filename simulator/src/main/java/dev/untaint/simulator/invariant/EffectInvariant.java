@@ -1,0 +1,62 @@
+/** P5: each effect of a member has one status, which agrees with the outside world. Every other effect is executed. */
+final class EffectInvariant implements Invariant {
+    @Override
+    public String getPromise() {
+        return "P5";
+    }
+
+    @Override
+    public void check(RunRecord run, Consumer<String> report) {
+        Map<Long, List<EffectSink.Delivery>> deliveries =
+                run.deliveries().stream().collect(Collectors.groupingBy(EffectSink.Delivery::effectId));
+        Map<Long, StreamRecord.EffectResolved> resolutions = new TreeMap<>();
+        run.forEachRecord(StreamRecord.EffectResolved.class, (durable, resolved) -> {
+            if (resolutions.put(resolved.effectId(), resolved) != null
+                    || durable.timestamp() > run.getDurableState().getDoneTimestamp(resolved.epoch())) {
+                report.accept("an effect is reported twice, or after its repair was done: " + durable);
+            }
+        });
+        Set<Long> effectIds = new HashSet<>();
+        run.forEachOp(Op.Emit.class, (step, emit) -> {
+            if (!effectIds.add(emit.effectId())) {
+                report.accept("two effects have the id " + emit.effectId());
+            }
+            List<EffectSink.Delivery> attempts = deliveries.getOrDefault(emit.effectId(), List.of());
+            StreamRecord.EffectResolved resolved = resolutions.remove(emit.effectId());
+            if (!isConsistent(run, step.request().id(), emit, resolved, attempts)) {
+                report.accept(emit + " of " + step.request().id() + " has the report " + resolved + " and " + attempts);
+            }
+        });
+        resolutions.values().forEach(resolved -> report.accept("no step emitted " + resolved));
+    }
+
+    private static boolean isConsistent(
+            RunRecord run,
+            long requestId,
+            Op.Emit emit,
+            StreamRecord.@Nullable EffectResolved resolved,
+            List<EffectSink.Delivery> attempts) {
+        boolean isExecuted = attempts.stream().anyMatch(attempt -> !attempt.isCompensation() && attempt.isSuccessful());
+        List<EffectSink.Delivery> compensations =
+                attempts.stream().filter(EffectSink.Delivery::isCompensation).toList();
+        if (!run.model().isMember(requestId)) {
+            return resolved == null && isExecuted && compensations.isEmpty();
+        }
+        if (resolved == null || resolved.epoch() != run.model().getRemovalEpoch(requestId)) {
+            return false;
+        }
+        long doneTimestamp = run.getDurableState().getDoneTimestamp(resolved.epoch());
+        boolean hasCompensator = EffectType.valueOf(emit.type()) == EffectType.RESERVATION;
+        return attempts.stream().allMatch(attempt -> attempt.timestamp() < doneTimestamp)
+                && switch (resolved.status()) {
+                    case CANCELLED -> attempts.isEmpty();
+                    case IRREVERSIBLE -> isExecuted && !hasCompensator;
+                    case COMPENSATED ->
+                        isExecuted
+                                && attempts.getLast().isCompensation()
+                                && compensations.stream().anyMatch(EffectSink.Delivery::isSuccessful);
+                    case COMPENSATION_FAILED -> compensations.stream().anyMatch(attempt -> !attempt.isSuccessful());
+                    case UNKNOWN -> compensations.isEmpty();
+                };
+    }
+}

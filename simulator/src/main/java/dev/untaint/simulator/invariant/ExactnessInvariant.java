@@ -1,0 +1,44 @@
+/** P2: the closures obey the four rules, and every step, change and final value is that of the history without them. */
+final class ExactnessInvariant implements Invariant {
+    @Override
+    public String getPromise() {
+        return "P2";
+    }
+
+    @Override
+    public void check(RunRecord run, Consumer<String> report) {
+        Verdict verdict = OracleAdapter.verify(run);
+        verdict.examples().forEach(report);
+        checkStatuses(run, verdict, report);
+        for (int group = 1; group < run.cluster().getOptions().groupCount(); group++) {
+            if (!listMembers(run.getDurableState().getClosures(group)).equals(listMembers(run.model().getClosures()))) {
+                report.accept("log groups 0 and " + group + " saved different closures");
+            }
+        }
+        for (ExecutedStep step : run.calls().getDurableSteps()) {
+            DurableRecord durable = Objects.requireNonNull(step.findRecord());
+            int epoch = ((StreamRecord.Step) durable.record()).epoch();
+            if (!run.model().explainsCommandStep(step, durable.position(), epoch)) {
+                report.accept(step + " did not see history " + epoch);
+            }
+        }
+    }
+
+    private static List<List<Long>> listMembers(List<Closure> closures) {
+        return closures.stream()
+                .map(closure -> ReferenceModel.streamMembers(closure).sorted().boxed().toList())
+                .toList();
+    }
+
+    private static void checkStatuses(RunRecord run, Verdict verdict, Consumer<String> report) {
+        for (Repair repair : run.getDurableState().getRepairs()) {
+            if (repair.state() instanceof Repair.Done done) {
+                Verdict.RepairStatistics expected = verdict.repairs().get(done.commit().epoch() - 1);
+                if (done.commit().counts().taintedRequests() != expected.memberCount()
+                        || done.changedFields() != expected.changedFieldCount()) {
+                    report.accept("repair " + repair.id() + " reports " + done + ", expected " + expected);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+/** One promise, checked after a run has converged. */
+public interface Invariant {
+    List<Invariant> ALL = List.of(
+            new DurabilityInvariant(),
+            new ExactnessInvariant(),
+            new ExactlyOnceInvariant(),
+            new AtomicVisibilityInvariant(),
+            new EffectInvariant());
+
+    /** Returns the promise's id, such as {@code P1}. */
+    String getPromise();
+
+    /** Passes a description of each violation to {@code report}. */
+    void check(RunRecord run, Consumer<String> report);
+}

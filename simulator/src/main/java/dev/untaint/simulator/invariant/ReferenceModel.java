@@ -1,0 +1,125 @@
+/**
+ * The values that steps must have seen. The history records no value that was read, so the oracle cannot check those.
+ * "History e" is each key's durable writes without the closures of repairs 1 to e.
+ */
+public final class ReferenceModel {
+    private static final int NEVER_REMOVED = Integer.MAX_VALUE;
+
+    private final List<Closure> closures;
+    private final Map<Long, Integer> removalEpochs = new HashMap<>();
+    private final Map<ServiceKey, List<DurableRecord>> writesByKey = new LinkedHashMap<>();
+
+    public ReferenceModel(DurableState durableState) {
+        closures = durableState.getClosures(0);
+        for (Closure closure : closures) {
+            streamMembers(closure).forEach(id -> removalEpochs.putIfAbsent(id, closure.epoch()));
+        }
+        for (DurableRecord durable : durableState.getRecords()) {
+            if (durable.record() instanceof StreamRecord.Step step
+                    && step.ops().stream().anyMatch(Op.Write.class::isInstance)) {
+                ServiceKey key = new ServiceKey(durable.shard().service(), step.key());
+                writesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(durable);
+            }
+        }
+    }
+
+    static LongStream streamMembers(Closure closure) {
+        return closure.batches().stream().flatMapToLong(batch -> Arrays.stream(batch.ids()));
+    }
+
+    public Set<ServiceKey> getWrittenKeys() {
+        return writesByKey.keySet();
+    }
+
+    List<Closure> getClosures() {
+        return closures;
+    }
+
+    boolean isMember(long requestId) {
+        return removalEpochs.containsKey(requestId);
+    }
+
+    /** Returns the epoch of the repair that removed the request, or {@link Integer#MAX_VALUE}. */
+    int getRemovalEpoch(long requestId) {
+        return removalEpochs.getOrDefault(requestId, NEVER_REMOVED);
+    }
+
+    /** Returns whether a command's step saw history {@code epoch} up to its own position. */
+    boolean explainsCommandStep(ExecutedStep step, long position, int epoch) {
+        Map<String, Value> fields = new TreeMap<>();
+        getWrites(step).stream()
+                .takeWhile(write -> write.position() < position)
+                .forEach(write -> applyWrites(write, epoch, fields));
+        return explainsAccesses(step, fields);
+    }
+
+    /**
+     * Returns whether a query's step saw a prefix of history {@code epoch} that holds every write that was durable when
+     * the query started, and none that was not durable when it was answered.
+     */
+    boolean explainsQueryStep(ExecutedStep step, ClientRequest query, int epoch) {
+        Map<String, Value> fields = new TreeMap<>();
+        for (DurableRecord write : getWrites(step)) {
+            if (write.timestamp() > query.getEndTimestamp()) {
+                break;
+            }
+            if (write.timestamp() > query.getStartTimestamp() && explainsAccesses(step, fields)) {
+                return true;
+            }
+            applyWrites(write, epoch, fields);
+        }
+        return explainsAccesses(step, fields);
+    }
+
+    private List<DurableRecord> getWrites(ExecutedStep step) {
+        return writesByKey.getOrDefault(step.getTarget(), List.of());
+    }
+
+    private void applyWrites(DurableRecord write, int epoch, Map<String, Value> fields) {
+        StreamRecord.Step step = (StreamRecord.Step) write.record();
+        if (getRemovalEpoch(step.request().id()) <= epoch) {
+            return;
+        }
+        for (Op op : step.ops()) {
+            switch (op) {
+                case Op.Put put -> putValue(fields, put.field(), put.after());
+                case Op.Add add -> putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
+                case Op.Apply apply -> {
+                    ServiceOperation operation = ServiceOperation.valueOf(apply.operation());
+                    putValue(fields, apply.field(), operation.apply(getValue(fields, apply.field()), apply.argument()));
+                }
+                default -> {}
+            }
+        }
+    }
+
+    private static boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {
+        Map<String, Value> fields = new TreeMap<>(initialFields);
+        return step.getAccesses().stream().allMatch(access -> evaluate(access.instruction(), fields).equals(access.result()));
+    }
+
+    private static Object evaluate(Instruction.FieldAccess access, Map<String, Value> fields) {
+        return switch (access) {
+            case Instruction.Get get -> getValue(fields, get.field());
+            case Instruction.GetAll _ -> fields;
+            case Instruction.AtLeast guard -> getValue(fields, guard.field()).isAtLeast(guard.threshold());
+            case Instruction.Put put -> putValue(fields, put.field(), put.value());
+            case Instruction.Add add -> putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
+            case Instruction.Apply(String field, ServiceOperation operation, long argument) ->
+                putValue(fields, field, operation.apply(getValue(fields, field), new Value.Int(argument)));
+        };
+    }
+
+    private static Value getValue(Map<String, Value> fields, String field) {
+        return fields.getOrDefault(field, Value.ABSENT);
+    }
+
+    /** A null {@code value} stands for an add that does not apply. */
+    private static String putValue(Map<String, Value> fields, String field, @Nullable Value value) {
+        if (value == null) {
+            return ExecutedStep.FAILED;
+        }
+        fields.compute(field, (_, _) -> value.equals(Value.ABSENT) ? null : value);
+        return ExecutedStep.WRITTEN;
+    }
+}

@@ -1,0 +1,34 @@
+/**
+ * Everything that the logs, the service code, the clients and the outside world saw in a run.
+ *
+ * @param finalReads acknowledged {@code get_all} queries that started after the run had converged
+ */
+public record RunRecord(
+        Cluster cluster,
+        ReferenceModel model,
+        CallRegistry calls,
+        List<ClientRequest> acknowledgedRequests,
+        List<ClientRequest> finalReads,
+        List<EffectSink.Delivery> deliveries,
+        Administrator administrator) {
+
+    DurableState getDurableState() {
+        return cluster.getDurableState();
+    }
+
+    /** Passes each durable record of {@code type} to {@code action}, in commit order. */
+    <R extends StreamRecord> void forEachRecord(Class<R> type, BiConsumer<DurableRecord, R> action) {
+        for (DurableRecord durable : getDurableState().getRecords()) {
+            if (type.isInstance(durable.record())) {
+                action.accept(durable, type.cast(durable.record()));
+            }
+        }
+    }
+
+    /** Passes each durable op of {@code type} to {@code action}, with its step. */
+    <O extends Op> void forEachOp(Class<O> type, BiConsumer<StreamRecord.Step, O> action) {
+        forEachRecord(StreamRecord.Step.class, (_, step) -> step.ops().stream()
+                .filter(type::isInstance)
+                .forEach(op -> action.accept(step, type.cast(op))));
+    }
+}

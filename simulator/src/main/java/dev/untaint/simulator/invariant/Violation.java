@@ -1,0 +1,7 @@
+/** A broken promise. */
+public record Violation(String promise, String description) {
+    @Override
+    public String toString() {
+        return promise + ": " + description;
+    }
+}

@@ -1,0 +1,102 @@
+/** Submits commands to any coordinator that believes it leads, retries them until they are answered, and polls. */
+public final class Administrator {
+    public static final String CANCEL_REASON = "the administrator cancelled it";
+
+    private static final long RETRY_MICROS = 400_000;
+    private static final long POLL_MICROS = 500_000;
+
+    /** The statuses that {@code process} showed as the leader, or an empty list if it did not lead or run. */
+    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses) {}
+
+    private final Cluster cluster;
+    private final EventQueue events;
+    private final List<Poll> polls = new ArrayList<>();
+    private int createdCount;
+    private int pendingCount;
+
+    public Administrator(Cluster cluster) {
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        events.schedule(POLL_MICROS, this::pollStatuses);
+    }
+
+    /**
+     * Creates a repair.
+     *
+     * @param createSelector gets the cluster time of the node that receives the command
+     * @param onCreated gets the repair's id
+     */
+    public void createRepair(LongFunction<Selector> createSelector, boolean isApplied, Consumer<Long> onCreated) {
+        String idempotencyKey = "repair-" + createdCount++;
+        LongFunction<MetadataCommand> createCommand = timeMillis ->
+                new MetadataCommand.Create(createSelector.apply(timeMillis), isApplied, idempotencyKey, 0, timeMillis);
+        new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
+    }
+
+    /** Submits a command whose refusal is acceptable. */
+    public void submitAfter(long delayMicros, MetadataCommand command) {
+        events.schedule(delayMicros, new Submission(_ -> command, _ -> {}));
+    }
+
+    public int getCreatedCount() {
+        return createdCount;
+    }
+
+    public boolean hasPendingCommands() {
+        return pendingCount > 0;
+    }
+
+    public List<Poll> getPolls() {
+        return polls;
+    }
+
+    private static boolean isLeading(LogNode node) {
+        return node.getProcess().isRunning() && node.getCoordinator().isLeader();
+    }
+
+    private void pollStatuses() {
+        events.schedule(POLL_MICROS, this::pollStatuses);
+        for (LogNode node : cluster.getMetadataNodes()) {
+            List<RepairStatus> statuses = isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
+            statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair " + status.repair().id()
+                    + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
+            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses));
+        }
+    }
+
+    private final class Submission implements Runnable {
+        private final LongFunction<MetadataCommand> createCommand;
+        private final Consumer<CommandResult> onResult;
+        private boolean isAnswered;
+
+        Submission(LongFunction<MetadataCommand> createCommand, Consumer<CommandResult> onResult) {
+            this.createCommand = createCommand;
+            this.onResult = onResult;
+            pendingCount++;
+        }
+
+        @Override
+        public void run() {
+            if (isAnswered) {
+                return;
+            }
+            events.schedule(RETRY_MICROS, this);
+            List<LogNode> leaders =
+                    cluster.getMetadataNodes().stream().filter(Administrator::isLeading).toList();
+            if (!leaders.isEmpty()) {
+                LogNode leader = events.drawElement(leaders);
+                MetadataCommand command = createCommand.apply(leader.getClusterTimeMillis());
+                events.log(() -> "administrator submits " + command + " to " + leader.getNodeId());
+                leader.getCoordinator().submit(command, this::complete);
+            }
+        }
+
+        private void complete(CommandResult result) {
+            if (!isAnswered && !(result instanceof CommandResult.Unavailable)) {
+                isAnswered = true;
+                pendingCount--;
+                onResult.accept(result);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+/** A request as its client saw it. */
+public final class ClientRequest {
+    private final Program program;
+    private final TraceId traceId;
+    private final SimulatedProcess server;
+    private final long startTimestamp;
+    private @Nullable IngressResponse response;
+    private List<ExecutedStep> steps = List.of();
+    private long endTimestamp = DurableState.NEVER;
+
+    ClientRequest(Program program, TraceId traceId, SimulatedProcess server, long startTimestamp) {
+        this.program = program;
+        this.traceId = traceId;
+        this.server = server;
+        this.startTimestamp = startTimestamp;
+    }
+
+    void complete(IngressResponse received, List<ExecutedStep> reportedSteps, long timestamp) {
+        if (response != null) {
+            throw new IllegalStateException("a second response " + received + " to " + this);
+        }
+        response = received;
+        steps = reportedSteps;
+        endTimestamp = timestamp;
+    }
+
+    public Program getProgram() {
+        return program;
+    }
+
+    public TraceId getTraceId() {
+        return traceId;
+    }
+
+    /** Returns whether the client still waits: it has no response, and its server has not crashed. */
+    public boolean isPending() {
+        return response == null && !server.isCrashed();
+    }
+
+    public boolean isAcknowledged() {
+        return response != null && response.output().outcome() == Outcome.OK;
+    }
+
+    /** The request must have been answered. */
+    public IngressResponse getResponse() {
+        return Objects.requireNonNull(response, "the request has no response");
+    }
+
+    /** Returns the steps that an acknowledgement reports. */
+    public List<ExecutedStep> getSteps() {
+        return steps;
+    }
+
+    public long getStartTimestamp() {
+        return startTimestamp;
+    }
+
+    public long getEndTimestamp() {
+        return endTimestamp;
+    }
+
+    @Override
+    public String toString() {
+        String request = (program.isQuery() ? "query " : "command ") + traceId.low() + " on " + program.target();
+        if (response == null) {
+            return request;
+        }
+        String outcome = isAcknowledged() ? "OK" : response.output().outcome() + " " + response.output().getMessage();
+        return request + " (id " + response.requestId() + ", " + outcome + ", epoch " + response.epoch()
+                + (response.underRepair() ? ", under repair)" : ")");
+    }
+}

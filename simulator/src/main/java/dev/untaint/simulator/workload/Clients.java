@@ -1,0 +1,32 @@
+/** Submits requests to shards, never retries, and keeps every request with its response. */
+public final class Clients {
+    private final EventQueue events;
+    private final CallRegistry registry;
+    private final List<ClientRequest> requests = new ArrayList<>();
+
+    public Clients(EventQueue events, CallRegistry registry) {
+        this.events = events;
+        this.registry = registry;
+    }
+
+    /** {@code server} is a process of any shard of the program's service. */
+    public ClientRequest submit(ShardNode.Instance server, String principal, Program program) {
+        TraceId traceId = new TraceId(1, requests.size());
+        ClientRequest request = new ClientRequest(program, traceId, server.process(), events.createTimestamp());
+        requests.add(request);
+        events.log(() -> principal + " submits " + request + ": " + program.instructions());
+        byte[] input = registry.encode(program, List.of());
+        var ingress = new IngressRequest(program.target().key(), program.getHandler(), principal, traceId, input);
+        server.process().executeAfter(0, () -> server.shard().submit(ingress, response -> {
+            CallOutput output = response.output();
+            List<ExecutedStep> steps = output.outcome() == Outcome.OK ? registry.decode(output.body()).steps() : List.of();
+            request.complete(response, steps, events.createTimestamp());
+            events.log(() -> "response to " + request);
+        }));
+        return request;
+    }
+
+    public List<ClientRequest> getRequests() {
+        return requests;
+    }
+}

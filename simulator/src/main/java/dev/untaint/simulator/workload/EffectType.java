@@ -1,0 +1,7 @@
+/** The kinds of effects. */
+public enum EffectType {
+    /** Has no compensator. */
+    PAYOUT,
+    /** Has a compensator. */
+    RESERVATION
+}

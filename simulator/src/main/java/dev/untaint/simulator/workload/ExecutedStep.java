@@ -1,0 +1,53 @@
+/** What service code saw and did in one step with at least one op, whether or not the step became durable. */
+public final class ExecutedStep {
+    /** The result of a write that applied. */
+    public static final String WRITTEN = "written";
+    /** The result of an add that did not apply. */
+    public static final String FAILED = "failed";
+
+    /** {@code result} is a value, a map of fields, a boolean, {@link #WRITTEN} or {@link #FAILED}. */
+    public record Access(Instruction.FieldAccess instruction, Object result) {}
+
+    private final long requestId;
+    private final ServiceKey target;
+    private final List<ExecutedStep> dependencies;
+    private final List<Access> accesses = new ArrayList<>();
+    private @Nullable DurableRecord record;
+
+    ExecutedStep(long requestId, ServiceKey target, List<ExecutedStep> dependencies) {
+        this.requestId = requestId;
+        this.target = target;
+        this.dependencies = List.copyOf(dependencies);
+    }
+
+    public ServiceKey getTarget() {
+        return target;
+    }
+
+    /** Returns the steps of the request whose results could have reached this step. */
+    public List<ExecutedStep> getDependencies() {
+        return dependencies;
+    }
+
+    public List<Access> getAccesses() {
+        return accesses;
+    }
+
+    public @Nullable DurableRecord findRecord() {
+        return record;
+    }
+
+    public long getDurableTimestamp() {
+        return record == null ? DurableState.NEVER : record.timestamp();
+    }
+
+    void setRecord(DurableRecord record) {
+        this.record = record;
+    }
+
+    @Override
+    public String toString() {
+        return "the step of " + requestId + " on " + target + (record == null ? "" : " at " + record.position()) + " "
+                + accesses;
+    }
+}

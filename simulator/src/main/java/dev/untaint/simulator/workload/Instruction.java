@@ -1,0 +1,33 @@
+/** One instruction of a {@link Program}. */
+public sealed interface Instruction {
+    /** An instruction that reads or writes the fields of the program's key. */
+    sealed interface FieldAccess extends Instruction {}
+
+    record Get(String field) implements FieldAccess {}
+
+    record GetAll() implements FieldAccess {}
+
+    /** With {@code stopsIfFalse}, a false result ends the call successfully. */
+    record AtLeast(String field, long threshold, boolean stopsIfFalse) implements FieldAccess {}
+
+    /** Sets a field, or deletes it if {@code value} is absent. */
+    record Put(String field, Value value) implements FieldAccess {}
+
+    record Add(String field, long delta) implements FieldAccess {}
+
+    record Apply(String field, ServiceOperation operation, long argument) implements FieldAccess {}
+
+    record Send(Program child, long delayMillis) implements Instruction {}
+
+    record Emit(EffectType type, long delayMillis) implements Instruction {}
+
+    /** Runs {@code callees} in parallel. Unless it {@code ignoresFailures}, a failure fails the caller too. */
+    record Call(List<Program> callees, boolean ignoresFailures) implements Instruction {}
+
+    record Sleep(long millis) implements Instruction {}
+
+    /** Computes for a while, without ending the step or releasing the key's lock. */
+    record Compute(long micros) implements Instruction {}
+
+    record Fail() implements Instruction {}
+}

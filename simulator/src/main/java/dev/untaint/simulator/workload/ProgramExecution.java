@@ -1,0 +1,142 @@
+/** Interprets the program of one call, step by step, and records what it observes. */
+final class ProgramExecution implements Execution {
+    private final CallRegistry registry;
+    private final SimulatedProcess process;
+    private final Invocation invocation;
+    private final Program program;
+    private final List<ExecutedStep> knownSteps;
+    private @Nullable Deque<ExecutedStep> ownSteps;
+    private @Nullable ExecutedStep currentStep;
+    private int nextIndex;
+    private boolean ignoresFailures;
+    private boolean isAborted;
+
+    ProgramExecution(CallRegistry registry, SimulatedProcess process, Invocation invocation) {
+        this.registry = registry;
+        this.process = process;
+        this.invocation = invocation;
+        CallRegistry.Payload input = registry.decode(invocation.input());
+        program = input.program();
+        knownSteps = new ArrayList<>(input.steps());
+    }
+
+    @Override
+    public void resume(StepContext step) {
+        if (isAborted) {
+            throw new IllegalStateException("the shard resumed an aborted call of " + invocation.request());
+        }
+        currentStep = null;
+        for (CallOutput output : step.getCallOutputs()) {
+            if (output.outcome() == Outcome.OK) {
+                registry.decode(output.body()).steps().stream()
+                        .filter(calleeStep -> !knownSteps.contains(calleeStep))
+                        .forEach(knownSteps::add);
+            } else if (!ignoresFailures) {
+                step.end(new StepResult.Fail(output.outcome(), output.getMessage()));
+                return;
+            }
+        }
+        continueStep(step);
+    }
+
+    @Override
+    public void abort() {
+        isAborted = true;
+    }
+
+    private void continueStep(StepContext step) {
+        StepResult result = null;
+        try {
+            while (result == null && nextIndex < program.instructions().size()) {
+                Instruction instruction = program.instructions().get(nextIndex++);
+                if (instruction instanceof Instruction.Compute(long micros)) {
+                    process.executeAfter(micros, () -> continueStep(step));
+                    return;
+                }
+                result = execute(instruction, step);
+            }
+        } catch (StepException error) {
+            result = new StepResult.Fail(error.getOutcome(), String.valueOf(error.getMessage()));
+        }
+        step.end(result != null ? result : createReturn());
+    }
+
+    private StepResult createReturn() {
+        return new StepResult.Return(registry.encode(program, knownSteps));
+    }
+
+    /** Returns null if the step goes on. */
+    private @Nullable StepResult execute(Instruction instruction, StepContext step) {
+        return switch (instruction) {
+            case Instruction.Call call -> {
+                ignoresFailures = call.ignoresFailures();
+                yield new StepResult.Call(call.callees().stream().map(this::createTarget).toList());
+            }
+            case Instruction.Sleep(long millis) -> new StepResult.Sleep(millis);
+            case Instruction.Fail _ -> new StepResult.Fail(Outcome.HANDLER_FAILED, "the program fails");
+            default -> executeOp(instruction, step);
+        };
+    }
+
+    private CallTarget createTarget(Program callee) {
+        ServiceKey target = callee.target();
+        byte[] input = registry.encode(callee, knownSteps);
+        return new CallTarget(target.service(), target.key(), callee.getHandler(), callee.isQuery(), input);
+    }
+
+    private @Nullable StepResult executeOp(Instruction instruction, StepContext step) {
+        if (step.needsConfirmations()) {
+            nextIndex--;
+            return new StepResult.AwaitConfirmations();
+        }
+        ExecutedStep executed = getCurrentStep();
+        if (instruction instanceof Instruction.Send(Program child, long delayMillis)) {
+            byte[] input = registry.encode(child, List.of());
+            step.send(child.target().service(), child.target().key(), child.getHandler(), input, delayMillis);
+        } else if (instruction instanceof Instruction.Emit(EffectType type, long delayMillis)) {
+            step.emit(type.name(), new byte[0], delayMillis);
+        } else if (instruction instanceof Instruction.FieldAccess access) {
+            Object result = ExecutedStep.FAILED;
+            try {
+                result = accessField(access, step);
+            } finally {
+                executed.getAccesses().add(new ExecutedStep.Access(access, result));
+            }
+            if (access instanceof Instruction.AtLeast guard && guard.stopsIfFalse() && result.equals(false)) {
+                return createReturn();
+            }
+        }
+        return null;
+    }
+
+    private ExecutedStep getCurrentStep() {
+        if (currentStep == null) {
+            currentStep = new ExecutedStep(invocation.request().id(), program.target(), knownSteps);
+            knownSteps.add(currentStep);
+            if (ownSteps == null) {
+                ownSteps = isAborted ? new ArrayDeque<>() : registry.startCall(invocation);
+            }
+            ownSteps.add(currentStep);
+        }
+        return currentStep;
+    }
+
+    private static Object accessField(Instruction.FieldAccess access, StepContext step) {
+        switch (access) {
+            case Instruction.Get get -> {
+                return step.get(get.field());
+            }
+            case Instruction.GetAll _ -> {
+                return new TreeMap<>(step.getAll());
+            }
+            case Instruction.AtLeast guard -> {
+                return step.atLeast(guard.field(), guard.threshold());
+            }
+            case Instruction.Put put -> step.put(put.field(), put.value());
+            case Instruction.Add add -> step.add(add.field(), add.delta());
+            case Instruction.Apply apply ->
+                step.apply(apply.field(), apply.operation().name(), new Value.Int(apply.argument()));
+        }
+        return ExecutedStep.WRITTEN;
+    }
+}

@@ -1,0 +1,37 @@
+/** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
+public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedProcess process) implements ServiceCode {
+    @Override
+    public HandlerInfo findHandler(String name) {
+        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true);
+    }
+
+    @Override
+    public Execution createExecution(Invocation invocation) {
+        return new ProgramExecution(registry, process, invocation);
+    }
+
+    @Override
+    public boolean hasOperation(String name) {
+        return true;
+    }
+
+    @Override
+    public Value applyOperation(String name, Value current, Value argument) {
+        return ServiceOperation.valueOf(name).apply(current, argument);
+    }
+
+    @Override
+    public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        sink.deliver(effectId, false, process, onCompletion);
+    }
+
+    @Override
+    public boolean hasCompensator(String type) {
+        return EffectType.valueOf(type) == EffectType.RESERVATION;
+    }
+
+    @Override
+    public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        sink.deliver(effectId, true, process, onCompletion);
+    }
+}

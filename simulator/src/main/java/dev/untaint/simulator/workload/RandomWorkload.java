@@ -1,0 +1,96 @@
+/** Offers random requests of users and forgers, and creates random repairs that overlap in time and in fields. */
+public final class RandomWorkload {
+    private static final List<String> FORGERS = List.of("forger-0", "forger-1", "forger-2");
+    private static final int MAX_REPAIRS = 3;
+    private static final int MAX_SELECTED_REQUESTS = 3;
+
+    private final Cluster cluster;
+    private final EventQueue events;
+    private final Clients clients;
+    private final Administrator administrator;
+    private final ProgramGenerator generator;
+    private final double forgeryProbability;
+
+    public RandomWorkload(Cluster cluster, Clients clients, Administrator administrator, List<ServiceKey> keys) {
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        this.clients = clients;
+        this.administrator = administrator;
+        generator = new ProgramGenerator(events, keys);
+        forgeryProbability = events.getRandom().nextDouble(0.03, 0.4);
+    }
+
+    /** Schedules {@code requestCount} requests, in bursts, and the repairs within the next {@code durationMicros}. */
+    public void start(long durationMicros, int requestCount) {
+        long burstMicros = 0;
+        for (int request = 0; request < requestCount; request++) {
+            if (events.drawBoolean(0.3)) {
+                burstMicros = events.getRandom().nextLong(durationMicros);
+            }
+            events.schedule(burstMicros + events.drawMicros(0.1, 30), this::submitRequest);
+        }
+        for (int repair = events.getRandom().nextInt(MAX_REPAIRS); repair >= 0; repair--) {
+            events.schedule(events.getRandom().nextLong(durationMicros / 4, durationMicros), this::createRepair);
+        }
+    }
+
+    /** Submits a few requests at once, so that they race with a phase of a repair. */
+    public void submitBurst() {
+        for (int request = events.getRandom().nextInt(5); request > 0; request--) {
+            events.schedule(events.drawMicros(0.05, 20), this::submitRequest);
+        }
+    }
+
+    private void submitRequest() {
+        Program program = generator.drawProgram(events.drawBoolean(0.35));
+        ShardNode owner = cluster.getOwner(program.target().service(), program.target().key());
+        int shardsPerService = cluster.getOptions().shardsPerService();
+        int sibling = owner.getNodeId() - owner.getInfo().index() + events.getRandom().nextInt(shardsPerService);
+        ShardNode server = events.drawBoolean(0.7) ? owner : cluster.getShardNodes().get(sibling);
+        String principal = events.drawBoolean(forgeryProbability) ? events.drawElement(FORGERS) : "user";
+        clients.submit(events.drawElement(server.getInstances()), principal, program);
+    }
+
+    private void createRepair() {
+        boolean isApplied = events.drawBoolean(0.7);
+        administrator.createRepair(drawSelector(), isApplied, repairId -> {
+            if (events.drawBoolean(0.1)) {
+                submitLater(new MetadataCommand.Cancel(repairId, Administrator.CANCEL_REASON));
+            }
+            if (!isApplied && events.drawBoolean(0.9)) {
+                submitLater(new MetadataCommand.Apply(repairId, events.drawBoolean(0.1) ? 3 : Long.MAX_VALUE));
+            }
+        });
+    }
+
+    private void submitLater(MetadataCommand command) {
+        administrator.submitAfter(events.drawMicros(1, 3_000), command);
+    }
+
+    private LongFunction<Selector> drawSelector() {
+        List<ClientRequest> commands = clients.getRequests().stream()
+                .filter(request -> !request.getProgram().isQuery())
+                .toList();
+        long windowMillis = events.drawMicros(200, 10_000) / EventQueue.MICROS_PER_MILLI;
+        boolean hasStart = events.drawBoolean(cluster.getOptions().hasShortRetention() ? 0.9 : 0.4);
+        LongFunction<Long> getStart = nowMillis -> hasStart ? nowMillis - windowMillis : 0;
+        if (commands.isEmpty() || events.drawBoolean(0.6)) {
+            String principal = events.drawElement(FORGERS);
+            return nowMillis -> new Selector(principal, getStart.apply(nowMillis), nowMillis, null, null);
+        }
+        List<ClientRequest> selected = Stream.generate(() -> events.drawElement(commands))
+                .limit(MAX_SELECTED_REQUESTS)
+                .distinct()
+                .toList();
+        long[] ids = selected.stream()
+                .filter(ClientRequest::isAcknowledged)
+                .mapToLong(request -> request.getResponse().requestId())
+                .sorted()
+                .toArray();
+        if (ids.length > 0 && events.drawBoolean(0.5)) {
+            return nowMillis -> new Selector(null, 0, nowMillis, ids, null);
+        }
+        List<TraceId> traceIds = selected.stream().map(ClientRequest::getTraceId).sorted().toList();
+        return nowMillis -> new Selector(null, getStart.apply(nowMillis), nowMillis, null, traceIds);
+    }
+}

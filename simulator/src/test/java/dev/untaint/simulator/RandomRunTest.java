@@ -1,0 +1,34 @@
+/** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
+class RandomRunTest {
+    private static final int SEED_COUNT = 2_000;
+
+    @Test
+    void everyPromiseHoldsForEverySeed() {
+        List<RunResult> results = SimulatorMain.runSeeds(0, SEED_COUNT, RandomRun.Scale.SMALL).toList();
+
+        assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
+        assertThat(results.stream().mapToLong(RunResult::committedRepairCount).sum()).isGreaterThan(SEED_COUNT);
+        assertThat(results.stream().mapToLong(RunResult::acknowledgedCount).sum()).isGreaterThan(20L * SEED_COUNT);
+    }
+
+    @Test
+    void repairFinishesOn1800ShardsOfWhichSomeAreAlwaysDown() {
+        RunResult result = new RandomRun(0, RandomRun.Scale.LARGE, null).run();
+
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.committedRepairCount()).isPositive();
+    }
+
+    @Test
+    void seedDeterminesTheTranscript() {
+        for (long seed = 0; seed < 10; seed++) {
+            assertThat(recordTranscript(seed)).isNotEmpty().isEqualTo(recordTranscript(seed));
+        }
+    }
+
+    private static List<String> recordTranscript(long seed) {
+        List<String> transcript = new ArrayList<>();
+        new RandomRun(seed, RandomRun.Scale.SMALL, transcript::add).run();
+        return transcript;
+    }
+}

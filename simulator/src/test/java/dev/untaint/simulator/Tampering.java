@@ -1,0 +1,56 @@
+/** Rewrites simulated messages. Each method returns a message of any other type unchanged. */
+final class Tampering {
+    private Tampering() {}
+
+    /** Changes the epoch of a response. */
+    static Envelope setEpoch(Envelope envelope, int epoch) {
+        return switch (envelope.message()) {
+            case CallMessage.Reply reply ->
+                envelope.withMessage(new CallMessage.Reply(
+                        reply.callId(),
+                        reply.outcome(),
+                        reply.body(),
+                        epoch,
+                        reply.underRepair(),
+                        reply.confirmed(),
+                        reply.callCount(),
+                        reply.pausedMillis(),
+                        reply.saturated()));
+            case CallMessage.ForwardReply reply ->
+                envelope.withMessage(new CallMessage.ForwardReply(
+                        reply.callId(), reply.outcome(), reply.requestId(), epoch, reply.underRepair(), reply.body()));
+            default -> envelope;
+        };
+    }
+
+    static Envelope removeFeedItems(Envelope envelope, Class<? extends FeedItem> type) {
+        if (!(envelope.message() instanceof StreamMessage.FeedChunk chunk)) {
+            return envelope;
+        }
+        List<FeedItem> items = FeedItem.CHUNK_CODEC.decode(chunk.items()).stream()
+                .filter(item -> !type.isInstance(item))
+                .toList();
+        return envelope.withMessage(
+                new StreamMessage.FeedChunk(chunk.feedId(), chunk.index(), FeedItem.CHUNK_CODEC.encode(items)));
+    }
+
+    static <R extends StreamRecord> Envelope rewriteRecords(Envelope envelope, Class<R> type, UnaryOperator<R> rewrite) {
+        if (!(envelope.message() instanceof StreamMessage.Append append)) {
+            return envelope;
+        }
+        ByteWriter records = new ByteWriter();
+        for (ByteReader reader = new ByteReader(append.records()); reader.hasRemaining(); ) {
+            StreamRecord record = StreamRecord.CODEC.decode(reader.readBytes());
+            records.writeBytes(StreamRecord.CODEC.encode(type.isInstance(record) ? rewrite.apply(type.cast(record)) : record));
+        }
+        return envelope.withMessage(new StreamMessage.Append(
+                append.writerEpoch(),
+                append.sequence(),
+                append.firstPosition(),
+                append.recordCount(),
+                records.toByteArray(),
+                append.idLimitMillis(),
+                append.summary(),
+                append.release()));
+    }
+}
