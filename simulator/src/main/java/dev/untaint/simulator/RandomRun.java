@@ -1,3 +1,23 @@
+package dev.untaint.simulator;
+
+import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.fault.FaultInjector;
+import dev.untaint.simulator.fault.MilestoneDetector;
+import dev.untaint.simulator.invariant.Violation;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.RandomWorkload;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Derives a cluster, a workload and faults from a seed, runs them, heals, and checks every promise. */
 public final class RandomRun {
     /** The promise of a violation that is an exception in a state machine. */

@@ -1,3 +1,8 @@
+package dev.untaint.simulator;
+
+import dev.untaint.simulator.invariant.Violation;
+import java.util.List;
+
 /** The outcome of one seed, with counts that show whether it exercised anything. */
 public record RunResult(
         long seed, List<Violation> violations, long simulatedMillis, int committedRepairCount, long acknowledgedCount) {

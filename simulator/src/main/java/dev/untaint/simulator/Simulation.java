@@ -1,3 +1,35 @@
+package dev.untaint.simulator;
+
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.shard.ShardMetrics;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.invariant.ExactlyOnceInvariant;
+import dev.untaint.simulator.invariant.Invariant;
+import dev.untaint.simulator.invariant.ReferenceModel;
+import dev.untaint.simulator.invariant.RunRecord;
+import dev.untaint.simulator.invariant.Violation;
+import dev.untaint.simulator.workload.Administrator;
+import dev.untaint.simulator.workload.CallRegistry;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Clients;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ProgramService;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * A cluster with its clients, administrator and outside world. A caller drives it, heals its faults, and then calls
  * {@link #finish}. One thread uses it, and nothing outside it influences a run.

@@ -1,3 +1,13 @@
+package dev.untaint.simulator;
+
+import dev.untaint.simulator.invariant.Violation;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
 /** Runs a range of seeds on all cores, or replays one with its transcript. */
 @CommandLine.Command(
         name = "simulator",

@@ -1,3 +1,5 @@
+package dev.untaint.simulator;
+
 import static dev.untaint.core.record.Outcome.OK;
 import static dev.untaint.core.record.Outcome.REQUEST_UNDONE;
 import static dev.untaint.simulator.Scenario.A;
@@ -11,6 +13,34 @@ import static dev.untaint.simulator.Scenario.getLastResult;
 import static dev.untaint.simulator.Scenario.set;
 import static dev.untaint.simulator.workload.Program.createCommand;
 import static dev.untaint.simulator.workload.Program.createQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.store.Store;
+import dev.untaint.core.store.StoreLayout;
+import dev.untaint.core.store.Table;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Clients;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** The schedules that broke earlier drafts of the repair protocol. Each ends with a check of all five promises. */
 class CutoverScheduleTest {

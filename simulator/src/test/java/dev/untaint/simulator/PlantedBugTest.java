@@ -1,3 +1,20 @@
+package dev.untaint.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** Breaks a contract of the environment, and expects the random runs to report the promise that depends on it. */
 class PlantedBugTest {
     private static final int MAX_SEED_COUNT = 500;

@@ -1,3 +1,11 @@
+package dev.untaint.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
 class RandomRunTest {
     private static final int SEED_COUNT = 2_000;

@@ -1,3 +1,28 @@
+package dev.untaint.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
 /**
  * Drives a scripted schedule on two shards in two log groups, without random faults. {@link #A} is on shard 0 in group
  * 0, and {@link #B} is on shard 1 in group 1.

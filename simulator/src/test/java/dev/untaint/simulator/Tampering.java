@@ -1,3 +1,15 @@
+package dev.untaint.simulator;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.simulator.environment.Envelope;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
 /** Rewrites simulated messages. Each method returns a message of any other type unchanged. */
 final class Tampering {
     private Tampering() {}

@@ -1,3 +1,29 @@
+package dev.untaint.simulator.cluster;
+
+import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.MetadataSnapshot;
+import dev.untaint.core.group.GroupSnapshot;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.shard.ServiceCode;
+import dev.untaint.simulator.environment.Checkpoint;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.MachineClock;
+import dev.untaint.simulator.environment.PagedHistory;
+import dev.untaint.simulator.environment.ReplicaSet;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
 /** The nodes, logs and network of one simulation. The constructor starts every node. */
 public final class Cluster {
     private static final long MAX_CLOSURE_SIZE = 1_000_000;
@@ -40,7 +66,7 @@ public final class Cluster {
                 "log group " + group,
                 events,
                 network,
-                (node, log) -> new LogGroup(node, log, GroupSnapshot.EMPTY, new MemoryHistory(node.topology())),
+                (node, log) -> new LogGroup(node, log, GroupSnapshot.EMPTY, new PagedHistory(node.topology())),
                 Cluster::saveGroup,
                 commands -> durableState.applyGroupEntry(group, commands)));
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
@@ -57,7 +83,7 @@ public final class Cluster {
     private static Checkpoint<LogGroup> saveGroup(LogGroup group) {
         Codec<GroupSnapshot> codec = Codecs.get(GroupSnapshot.class);
         GroupSnapshot snapshot = group.createSnapshot();
-        MemoryHistory history = ((MemoryHistory) group.getHistory()).copy();
+        PagedHistory history = ((PagedHistory) group.getHistory()).copy();
         return (node, log) -> new LogGroup(node, log, codec.decode(codec.encode(snapshot)), history.copy());
     }
 

@@ -1,3 +1,12 @@
+package dev.untaint.simulator.cluster;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.shard.ShardOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The shape of a simulated cluster. Services are named {@code s0}, {@code s1} and so on.
  *

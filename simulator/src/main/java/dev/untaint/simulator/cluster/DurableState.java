@@ -1,3 +1,23 @@
+package dev.untaint.simulator.cluster;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.MetadataSnapshot;
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.group.GroupSnapshot;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.simulator.environment.EventQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * What the logs have committed. It applies each entry, at the instant of its commit, to a follower that no fault
  * reaches, and keeps every record even after it has expired.

@@ -1,3 +1,19 @@
+package dev.untaint.simulator.cluster;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.MachineClock;
+import dev.untaint.simulator.environment.Replica;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import dev.untaint.simulator.environment.SimulatedStore;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** A log node: a replica of its log group and, in group 0, of the metadata group. */
 public final class LogNode implements Node {
     private final Cluster cluster;

@@ -1,3 +1,9 @@
+package dev.untaint.simulator.cluster;
+
+import dev.untaint.simulator.environment.MachineClock;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import dev.untaint.simulator.environment.SimulatedStore;
+
 /** A machine that runs a process of the cluster. */
 public sealed interface Node permits LogNode, ShardNode {
     int getNodeId();

@@ -1,3 +1,16 @@
+package dev.untaint.simulator.cluster;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.shard.Shard;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.MachineClock;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import dev.untaint.simulator.environment.SimulatedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** A service shard. A replacement can start while the previous process still runs and takes requests. */
 public final class ShardNode implements Node {
     private final Cluster cluster;

@@ -1,3 +1,15 @@
+package dev.untaint.simulator.environment;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Simulated time, and the only source of randomness. Events run on the calling thread in order of time, and then of
  * creation, so the seed determines the whole run.

@@ -1,3 +1,7 @@
+package dev.untaint.simulator.environment;
+
+import java.time.Instant;
+
 /** The clocks of one machine. The monotonic clock drifts, and the wall clock has an offset that can jump. */
 public final class MachineClock {
     private static final long START_WALL_MILLIS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();

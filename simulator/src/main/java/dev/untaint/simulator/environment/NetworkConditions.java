@@ -1,3 +1,5 @@
+package dev.untaint.simulator.environment;
+
 /**
  * The probabilities of the faults of one message.
  *

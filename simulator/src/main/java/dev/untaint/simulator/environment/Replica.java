@@ -1,3 +1,10 @@
+package dev.untaint.simulator.environment;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.log.ReplicatedStateMachine;
+
 /** One process's replica of a {@link ReplicaSet}, with its state machine. A crash discards both. */
 public final class Replica<M extends ReplicatedStateMachine> implements ReplicatedLog {
     private static final long NOT_LEADING = 0;

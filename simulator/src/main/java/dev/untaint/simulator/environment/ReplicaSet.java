@@ -1,3 +1,16 @@
+package dev.untaint.simulator.environment;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.log.ReplicatedStateMachine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The contract of {@link ReplicatedLog}, modelled without a consensus protocol: one list of committed entries, which
  * only the leader of the current term extends, and only while it reaches a majority. A new leader keeps an arbitrary

@@ -1,3 +1,20 @@
+package dev.untaint.simulator.environment;
+
+import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.Network;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.Message;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Carries encoded messages between processes. Without faults, each link delivers in order. A loss may or may not be
  * reported to either end. If two processes claim one node id, each message reaches one of them.

@@ -1,3 +1,13 @@
+package dev.untaint.simulator.environment;
+
+import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
 /**
  * One life of a process: its owner thread, timers and background threads.
  *

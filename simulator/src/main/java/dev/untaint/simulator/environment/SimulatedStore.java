@@ -1,3 +1,17 @@
+package dev.untaint.simulator.environment;
+
+import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** A shard's store, which can fill up, get damaged, or come back from a crash in an earlier state. */
 public final class SimulatedStore implements Store {
     private static final double FLUSH_PROBABILITY = 0.2;

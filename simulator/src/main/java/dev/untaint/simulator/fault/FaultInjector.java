@@ -1,3 +1,27 @@
+package dev.untaint.simulator.fault;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.LogNode;
+import dev.untaint.simulator.cluster.Node;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.NetworkConditions;
+import dev.untaint.simulator.environment.Replica;
+import dev.untaint.simulator.environment.ReplicaSet;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.EffectSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /** Injects random faults, each of which ends by itself after a random time or at {@link #healAll}. */
 public final class FaultInjector {
     private static final double MAX_DURATION_MILLIS = 9_000;

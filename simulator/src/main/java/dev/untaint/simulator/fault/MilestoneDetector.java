@@ -1,3 +1,18 @@
+package dev.untaint.simulator.fault;
+
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Watches the network for the first message of each step of a repair. A fence lasts milliseconds, so faults and
  * requests at uniformly random times would hardly ever meet one.

@@ -1,3 +1,11 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.ExecutedStep;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
 /** P4: each response shows one epoch across all keys and says which, and a repair that has been seen stays visible. */
 final class AtomicVisibilityInvariant implements Invariant {
     @Override

@@ -1,3 +1,19 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.ExecutedStep;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
 /**
  * P1: nothing is acknowledged, shown to a client or executed as an effect before it, and all that it may depend on, is
  * durable. A child request runs exactly once.

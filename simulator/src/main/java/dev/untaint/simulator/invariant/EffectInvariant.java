@@ -1,3 +1,18 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.EffectType;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** P5: each effect of a member has one status, which agrees with the outside world. Every other effect is executed. */
 final class EffectInvariant implements Invariant {
     @Override

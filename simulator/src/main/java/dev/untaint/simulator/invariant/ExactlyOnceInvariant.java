@@ -1,3 +1,17 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import dev.untaint.simulator.workload.Administrator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * P3: each shard activates each repair once, and applies each compensation once, between the commit and {@code done}.
  * A repair that makes no progress shows what blocks it. That it finishes is the condition for checking a run at all.

@@ -1,3 +1,15 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.oracle.Verdict;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.workload.ExecutedStep;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
 /** P2: the closures obey the four rules, and every step, change and final value is that of the history without them. */
 final class ExactnessInvariant implements Invariant {
     @Override

@@ -1,3 +1,8 @@
+package dev.untaint.simulator.invariant;
+
+import java.util.List;
+import java.util.function.Consumer;
+
 /** One promise, checked after a run has converged. */
 public interface Invariant {
     List<Invariant> ALL = List.of(

@@ -1,3 +1,30 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.oracle.Oracle;
+import dev.untaint.oracle.ShardId;
+import dev.untaint.oracle.Step;
+import dev.untaint.oracle.Verdict;
+import dev.untaint.oracle.Verification;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
 final class OracleAdapter {
     private OracleAdapter() {}

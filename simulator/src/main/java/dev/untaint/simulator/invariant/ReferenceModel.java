@@ -1,3 +1,27 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.ExecutedStep;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The values that steps must have seen. The history records no value that was read, so the oracle cannot check those.
  * "History e" is each key's durable writes without the closures of repairs 1 to e.

@@ -1,3 +1,17 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.Administrator;
+import dev.untaint.simulator.workload.CallRegistry;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectSink;
+import java.util.List;
+import java.util.function.BiConsumer;
+
 /**
  * Everything that the logs, the service code, the clients and the outside world saw in a run.
  *

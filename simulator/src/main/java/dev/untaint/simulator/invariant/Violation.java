@@ -1,3 +1,5 @@
+package dev.untaint.simulator.invariant;
+
 /** A broken promise. */
 public record Violation(String promise, String description) {
     @Override

@@ -1,3 +1,18 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.coordinator.CommandResult;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.LogNode;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
 /** Submits commands to any coordinator that believes it leads, retries them until they are answered, and polls. */
 public final class Administrator {
     public static final String CANCEL_REASON = "the administrator cancelled it";

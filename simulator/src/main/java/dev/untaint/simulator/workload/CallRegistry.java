@@ -1,3 +1,16 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.Invocation;
+import dev.untaint.simulator.cluster.DurableRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Connects the executions of one simulation. Inputs and outputs are handles of objects that stay here, so that each
  * step knows the steps that it depends on, and each durable record finds the step that produced it.

@@ -1,3 +1,14 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.shard.IngressResponse;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** A request as its client saw it. */
 public final class ClientRequest {
     private final Program program;

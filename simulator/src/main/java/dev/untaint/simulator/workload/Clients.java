@@ -1,3 +1,14 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.shard.CallOutput;
+import dev.untaint.core.shard.IngressRequest;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.EventQueue;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Submits requests to shards, never retries, and keeps every request with its response. */
 public final class Clients {
     private final EventQueue events;

@@ -1,3 +1,11 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** The outside world. It records each attempt to execute or compensate an effect, and answers after a delay. */
 public final class EffectSink {
     /** An attempt; {@code timestamp} is the logical time at which the shard started it. */

@@ -1,3 +1,5 @@
+package dev.untaint.simulator.workload;
+
 /** The kinds of effects. */
 public enum EffectType {
     /** Has no compensator. */

@@ -1,3 +1,11 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What service code saw and did in one step with at least one op, whether or not the step became durable. */
 public final class ExecutedStep {
     /** The result of a write that applied. */

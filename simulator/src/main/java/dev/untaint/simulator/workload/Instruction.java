@@ -1,3 +1,8 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Value;
+import java.util.List;
+
 /** One instruction of a {@link Program}. */
 public sealed interface Instruction {
     /** An instruction that reads or writes the fields of the program's key. */

@@ -1,3 +1,7 @@
+package dev.untaint.simulator.workload;
+
+import java.util.List;
+
 /** What one call does. A query only reads, and calls only queries. */
 public record Program(ServiceKey target, boolean isQuery, List<Instruction> instructions) {
     static final String QUERY_HANDLER = "query";

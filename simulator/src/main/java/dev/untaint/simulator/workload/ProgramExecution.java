@@ -1,3 +1,22 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.CallOutput;
+import dev.untaint.core.shard.CallTarget;
+import dev.untaint.core.shard.Execution;
+import dev.untaint.core.shard.Invocation;
+import dev.untaint.core.shard.StepContext;
+import dev.untaint.core.shard.StepException;
+import dev.untaint.core.shard.StepResult;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Interprets the program of one call, step by step, and records what it observes. */
 final class ProgramExecution implements Execution {
     private final CallRegistry registry;

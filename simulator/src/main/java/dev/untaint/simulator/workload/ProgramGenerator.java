@@ -1,3 +1,13 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.simulator.environment.EventQueue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
 /** Draws programs over a few keys, fields and values, so that requests collide and writes cancel out. */
 public final class ProgramGenerator {
     private static final int MAX_DEPTH = 3;

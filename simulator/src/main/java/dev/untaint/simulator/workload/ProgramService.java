@@ -1,3 +1,13 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.Execution;
+import dev.untaint.core.shard.HandlerInfo;
+import dev.untaint.core.shard.Invocation;
+import dev.untaint.core.shard.ServiceCode;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.function.Consumer;
+
 /** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
 public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedProcess process) implements ServiceCode {
     @Override

@@ -1,3 +1,15 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.EventQueue;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
 /** Offers random requests of users and forgers, and creates random repairs that overlap in time and in fields. */
 public final class RandomWorkload {
     private static final List<String> FORGERS = List.of("forger-0", "forger-1", "forger-2");

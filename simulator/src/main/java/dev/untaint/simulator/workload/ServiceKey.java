@@ -1,3 +1,5 @@
+package dev.untaint.simulator.workload;
+
 /** A key of a service. */
 public record ServiceKey(String service, String key) {
     @Override

@@ -1,3 +1,7 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.record.Value;
+
 /** The service-defined operations. Both are total: a value that is not an integer counts as 0. */
 public enum ServiceOperation {
     /** Often leaves the value unchanged. */
