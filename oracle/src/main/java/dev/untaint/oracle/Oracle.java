@@ -72,7 +72,7 @@ public final class Oracle {
                 return;
             }
             if (epoch == shard.getEpoch() + 1 && epoch <= members.getRepairCount()) {
-                shard.addActivation(position);
+                shard.addActivation();
             } else {
                 violations.add(
                         Check.ACTIVATION,

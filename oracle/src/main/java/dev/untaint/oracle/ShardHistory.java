@@ -20,7 +20,7 @@ final class ShardHistory {
     private static final OpKind[] KINDS = OpKind.values();
 
     private final ShardId id;
-    private final LongArrayList activationPositions = new LongArrayList();
+    private int epoch;
     private long lastPosition = Long.MIN_VALUE;
 
     private final List<String> keyNames = new ArrayList<>();
@@ -69,8 +69,8 @@ final class ShardHistory {
         return fieldsByKey.addList();
     }
 
-    void addActivation(long position) {
-        activationPositions.add(position);
+    void addActivation() {
+        epoch++;
     }
 
     void addStep(Step step, int key, int member) {
@@ -140,12 +140,7 @@ final class ShardHistory {
 
     /** Returns the number of activations. */
     int getEpoch() {
-        return activationPositions.size();
-    }
-
-    /** Returns the position of the activation that began {@code epoch}, or 0 for epoch 0. */
-    long getActivationPosition(int epoch) {
-        return epoch == 0 ? 0 : activationPositions.getLong(epoch - 1);
+        return epoch;
     }
 
     int getKeyCount() {

@@ -63,6 +63,7 @@ final class ShardReplay {
         private final boolean[] opaque = new boolean[lastEpoch + 1];
 
         private int epoch;
+        private int firstRemovalEpoch = Members.NEVER;
         private long lastWritePosition;
         /** The position of the last write of a step that no repair removed. */
         private long lastSurvivingPosition;
@@ -115,15 +116,15 @@ final class ShardReplay {
             }
         }
 
-        /** A compensation sets the version to its activation's position, and an absent field may have none. */
+        /** A compensation, which is not in the history, sets a version after its activation. */
         private boolean isPossibleVersion(long version, long position) {
             boolean readsOwnWrite = lastWritePosition == position;
             boolean isUnversioned = version == 0 && values[epoch].equals(Value.ABSENT);
             if (version == Op.Get.UNKNOWN_VERSION || readsOwnWrite || isUnversioned) {
                 return true;
             }
-            long compensationPosition = writtenByMember[field] ? shard.getActivationPosition(epoch) : 0;
-            return lastSurvivingPosition <= version && version <= Math.max(lastWritePosition, compensationPosition);
+            long maxVersion = firstRemovalEpoch <= epoch ? position : lastWritePosition;
+            return lastSurvivingPosition <= version && version <= maxVersion;
         }
 
         private void checkSurvivingObservation(int op, int removalEpoch) {
@@ -151,6 +152,7 @@ final class ShardReplay {
         private void applyWrite(int op, int removalEpoch) {
             OpKind kind = shard.getKind(op);
             lastWritePosition = shard.getPosition(shard.getStep(op));
+            firstRemovalEpoch = Math.min(firstRemovalEpoch, removalEpoch);
             if (removalEpoch == Members.NEVER) {
                 lastSurvivingPosition = lastWritePosition;
             }

@@ -11,6 +11,7 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.shard.ServiceCode;
 import dev.untaint.simulator.environment.Checkpoint;
 import dev.untaint.simulator.environment.EventQueue;
@@ -66,7 +67,7 @@ public final class Cluster {
                 "log group " + group,
                 events,
                 network,
-                (node, log) -> new LogGroup(node, log, GroupSnapshot.EMPTY, new PagedHistory(node.topology())),
+                (node, log) -> new LogGroup(node, log, GroupSnapshot.EMPTY, new PagedHistory(new MemoryHistory(node.topology()))),
                 Cluster::saveGroup,
                 commands -> durableState.applyGroupEntry(group, commands)));
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
