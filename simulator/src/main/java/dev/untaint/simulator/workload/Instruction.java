@@ -31,8 +31,11 @@ public sealed interface Instruction {
 
     record Sleep(long millis) implements Instruction {}
 
-    /** Computes for a while, without ending the step or releasing the key's lock. */
-    record Compute(long micros) implements Instruction {}
+    /**
+     * Computes for up to {@code maxMicros}, without ending the step or releasing the key's lock. Each execution draws its
+     * own duration, because a child request whose first step always times out is redelivered for ever.
+     */
+    record Compute(long maxMicros) implements Instruction {}
 
     record Fail() implements Instruction {}
 }

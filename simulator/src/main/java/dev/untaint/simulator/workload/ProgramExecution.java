@@ -22,6 +22,7 @@ final class ProgramExecution implements Execution {
     private final CallRegistry registry;
     private final SimulatedProcess process;
     private final Invocation invocation;
+    private final RandomGenerator random;
     private final Program program;
     private final List<ExecutedStep> knownSteps;
     private @Nullable Deque<ExecutedStep> ownSteps;
@@ -34,6 +35,7 @@ final class ProgramExecution implements Execution {
         this.registry = registry;
         this.process = process;
         this.invocation = invocation;
+        random = new SplittableRandom(invocation.randomSeed());
         CallRegistry.Payload input = registry.decode(invocation.input());
         program = input.program();
         knownSteps = new ArrayList<>(input.steps());
@@ -68,8 +70,8 @@ final class ProgramExecution implements Execution {
         try {
             while (result == null && nextIndex < program.instructions().size()) {
                 Instruction instruction = program.instructions().get(nextIndex++);
-                if (instruction instanceof Instruction.Compute(long micros)) {
-                    process.executeAfter(micros, () -> continueStep(step));
+                if (instruction instanceof Instruction.Compute(long maxMicros)) {
+                    process.executeAfter(random.nextLong(maxMicros), () -> continueStep(step));
                     return;
                 }
                 result = execute(instruction, step);
