@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 
@@ -208,8 +207,7 @@ final class Justification {
      */
     private int foldField(FieldTask task, IntUnaryOperator depthOf, ReaderListener listener) {
         ShardHistory shard = task.shard;
-        Hull hull = Hull.ABSENT;
-        int writerDepth = Integer.MAX_VALUE;
+        HullFold fold = new HullFold(shard, evaluator);
         int lastAffectedOp = -1;
         FieldCursor cursor = new FieldCursor(shard, task.field, true);
         for (int op = cursor.advance(); op <= task.lastOp; op = cursor.advance()) {
@@ -218,36 +216,22 @@ final class Justification {
             if (shard.getStepEpoch(step) >= epoch) {
                 break;
             }
-            if (members.getRemovalEpoch(member) < epoch) {
+            if (isInRepair(member) && fold.canChangeObservation(op)) {
+                lastAffectedOp = op;
+                listener.onAffectedReader(member, fold.getWriterDepth() + 1);
+            }
+            if (!shard.getKind(op).isWrite()) {
                 continue;
             }
-            OpKind kind = shard.getKind(op);
-            if (isInRepair(member) && hull.canChangeObservation(kind, shard.getArgument(op))) {
-                lastAffectedOp = op;
-                listener.onAffectedReader(member, writerDepth + 1);
-            }
-            if (kind.isWrite()) {
-                Hull written = applyWrite(shard, op, hull);
-                int depth = isInRepair(member) ? depthOf.applyAsInt(member) : UNJUSTIFIED;
-                if (depth == UNJUSTIFIED) {
-                    hull = written;
-                } else {
-                    writerDepth = kind.isOverwrite() || !hull.isVariable() ? depth : Math.min(writerDepth, depth);
-                    hull = kind == OpKind.APPLY ? Hull.OPAQUE : hull.merge(written);
-                }
+            int depth = isInRepair(member) ? depthOf.applyAsInt(member) : UNJUSTIFIED;
+            if (members.getRemovalEpoch(member) < epoch) {
+                fold.skipWrite(members.getRemovalEpoch(member));
+            } else if (depth == UNJUSTIFIED) {
+                fold.applyWrite(op);
+            } else {
+                fold.applyOptionalWrite(op, depth);
             }
         }
         return lastAffectedOp;
-    }
-
-    private Hull applyWrite(ShardHistory shard, int op, Hull hull) {
-        OpKind kind = shard.getKind(op);
-        if (kind == OpKind.ADD) {
-            return hull.add(shard.getArgument(op));
-        }
-        if (kind == OpKind.APPLY && hull.isVariable()) {
-            return Hull.OPAQUE;
-        }
-        return Hull.of(Objects.requireNonNull(shard.execute(op, hull.getValue(), evaluator)));
     }
 }

@@ -163,7 +163,7 @@ final class ShardReplay {
             for (int history = Math.min(lastEpoch, removalEpoch - 1); history >= epoch; history--) {
                 if (kind.isOverwrite()) {
                     opaque[history] = false;
-                } else if (kind == OpKind.APPLY && history > epoch && !values[history].equals(values[history - 1])) {
+                } else if (kind == OpKind.APPLY && history > epoch && isUnknownInput(history)) {
                     opaque[history] = true;
                 }
                 Value result = shard.execute(op, values[history], evaluator);
@@ -177,6 +177,11 @@ final class ShardReplay {
                 String recorded = " recorded the result " + shard.getApplication(op).result();
                 violations.add(Check.HISTORY, describeOp(op) + recorded + ", expected " + values[epoch]);
             }
+        }
+
+        /** An operation's record gives its result for the value on which it really ran. */
+        private boolean isUnknownInput(int history) {
+            return !values[history].equals(values[history - 1]) && !values[history].equals(values[epoch]);
         }
 
         private String describeOp(int op) {

@@ -130,6 +130,17 @@ class ClosureRulesTest {
     }
 
     @Test
+    void operationOnValueThatEarlierRepairChangedMayTaintReader() {
+        Supplier<Evidence> history = () -> forge(set("a", 99))
+                .addStep(5, "forger-2", "k", new Op.Add("a", 0))
+                .addStep(3, "k", keepMaximum("a", 20, 99))
+                .addRepair(1)
+                .addStep(6, "k", get("a"));
+        assertThat(history.get().addRepair(5).findFailedChecks()).isEmpty();
+        assertThat(history.get().addRepair(5, 6).findFailedChecks()).isEmpty();
+    }
+
+    @Test
     void emptyClosureIsVerified() {
         Verdict verdict = new Evidence().addStep(1, "k", set("a", 1)).addRepair().replay().finish();
         assertThat(verdict.isVerified()).isTrue();

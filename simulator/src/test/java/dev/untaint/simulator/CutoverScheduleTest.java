@@ -113,8 +113,8 @@ class CutoverScheduleTest {
 
     @Test
     void crashBetweenActivationAndSweepSkipsNoCompensation() {
-        List<ServiceKey> keys =
-                IntStream.range(0, 4_000).mapToObj(key -> new ServiceKey("s0", "k" + key)).toList();
+        // Long keys make the sweep too large for one append.
+        List<ServiceKey> keys = IntStream.range(0, 3_000).mapToObj(key -> new ServiceKey("s0", "k".repeat(900) + key)).toList();
         for (int first = 0; first < keys.size(); first += 20) {
             List<Program> writes = keys.subList(first, first + 20).stream()
                     .map(key -> createCommand(key, add(1)))

@@ -157,9 +157,11 @@ final class RepairParticipant {
                 : staging != null ? staging.getDirective().id() : Stamp.ZERO;
         if (!runId.equals(feedRunId)) {
             feedRunId = runId;
-            feedDriver = fixed != null
-                    ? TracerDriver.createFrozen(term, fixed.closure())
-                    : staging != null ? staging.getDriver() : null;
+            // A run that is still alive has its members; the closure of a Prepare that is not yet applied has none.
+            TraceRun run = runs.get(runId);
+            feedDriver = run != null
+                    ? run.getDriver()
+                    : fixed != null ? TracerDriver.createFrozen(term, fixed.closure()) : null;
             sessions.forEach(ShardSession::discardFeed);
         }
     }

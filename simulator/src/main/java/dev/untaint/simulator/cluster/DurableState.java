@@ -17,6 +17,8 @@ import dev.untaint.simulator.environment.EventQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What the logs have committed. It applies each entry, at the instant of its commit, to a follower that no fault
@@ -79,7 +81,9 @@ public final class DurableState {
     void applyGroupEntry(int group, List<byte[]> commands) {
         History history = groups.get(group).getHistory();
         long fromOffset = history.getEndOffset();
+        int closureCount = getClosures(group).size();
         groups.get(group).apply(commands);
+        getClosures(group).stream().skip(closureCount).forEach(closure -> events.log(() -> describeClosure(closure)));
         long timestamp = events.createTimestamp();
         history.scan(fromOffset, history.getEndOffset(), stored -> {
             var record =
@@ -90,6 +94,14 @@ public final class DurableState {
             listeners.forEach(listener -> listener.accept(record));
             return true;
         });
+    }
+
+    private static String describeClosure(Closure closure) {
+        return "durable: closure " + closure.epoch() + " with causes:"
+                + closure.batches().stream()
+                        .flatMap(batch -> IntStream.range(0, batch.size())
+                                .mapToObj(index -> " " + batch.ids()[index] + "<-" + batch.causes()[index]))
+                        .collect(Collectors.joining());
     }
 
     void applyMetadataEntry(List<byte[]> commands) {
