@@ -8,7 +8,7 @@ import java.nio.file.Path;
 public interface Checkpoint {
     /**
      * Writes the state into the empty {@code directory}, as immutable files that carry their own checksums. The
-     * directory is on the file system of the working directory, so hard links work. Runs exactly once, on a background
+     * directory is on the file system of the working directory, so hard links work. Runs at most once, on a background
      * thread, and returns before the state machine is closed. The caller fsyncs the files. After an exception, a new
      * checkpoint is captured later.
      */

@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,18 @@ final class CheckpointFetcher {
         this.transfer = transfer;
     }
 
+    /** Starts a fetch unless the leader's log continues {@code checkpointEntry}, as it does after a stale offer. */
+    void handleOffer(PeerConnection connection, TermIndex checkpointEntry) throws IOException {
+        int leader = connection.getInput().readUnsignedByte();
+        long leaderStartIndex = connection.getInput().readLong();
+        if (checkpointEntry.getIndex() < leaderStartIndex) {
+            startFetch(leader);
+        }
+        connection.beginReply();
+    }
+
     /** Does nothing while a fetch is running or its checkpoint awaits installation. */
-    synchronized void startFetch(int sourceReplica) {
+    private synchronized void startFetch(int sourceReplica) {
         if ((thread == null || !thread.isAlive()) && staged == null) {
             thread = options.newThreadBuilder("fetch").start(() -> fetchCheckpoint(sourceReplica));
         }

@@ -108,7 +108,8 @@ final class CheckpointStore {
     }
 
     void writeCheckpoint(Checkpoint checkpoint, TermIndex lastEntry) throws IOException {
-        Path stateDirectory = Files.createDirectory(getStateDirectory(DurableFiles.recreateDirectory(stagingDirectory)));
+        Path stateDirectory =
+                Files.createDirectory(getStateDirectory(DurableFiles.recreateDirectory(stagingDirectory)));
         try {
             checkpoint.writeTo(stateDirectory);
             publishCheckpoint(stagingDirectory, new CheckpointManifest(lastEntry, syncAndDigestFiles(stateDirectory)));

@@ -8,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -32,8 +35,8 @@ final class CheckpointTransfer {
         stagedDirectory = directory.resolve("staged");
     }
 
-    /** Throws {@link CorruptStateException} if a file on this replica's disk does not match its digest. */
-    void sendCheckpoint(PeerConnection connection) throws IOException {
+    /** Calls {@code corruptionListener} and throws if a file on this replica's disk does not match its digest. */
+    void sendCheckpoint(PeerConnection connection, Consumer<String> corruptionListener) throws IOException {
         try (CheckpointStore.Lease lease = store.leaseNewest()) {
             connection.beginReply();
             connection.writeBytes(lease.getManifest().encode());
@@ -41,6 +44,9 @@ final class CheckpointTransfer {
             for (int fileIndex : BitSet.valueOf(connection.readBytes()).stream().toArray()) {
                 sendFile(connection, lease, lease.getManifest().files().get(fileIndex));
             }
+        } catch (CorruptStateException e) {
+            corruptionListener.accept(String.valueOf(e.getMessage()));
+            throw e;
         }
     }
 
@@ -53,9 +59,12 @@ final class CheckpointTransfer {
             connection.beginRequest(PeerConnection.RequestType.FETCH_CHECKPOINT);
             connection.awaitReply();
             manifest = CheckpointManifest.decode(connection.readBytes());
+            deleteUnneededFiles(manifest);
             BitSet missing = new BitSet();
             for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
-                missing.set(fileIndex, !Files.exists(getReceivedPath(manifest.files().get(fileIndex))));
+                missing.set(
+                        fileIndex,
+                        !Files.exists(getReceivedPath(manifest.files().get(fileIndex))));
             }
             connection.writeBytes(missing.toByteArray());
             connection.getOutput().flush();
@@ -105,6 +114,14 @@ final class CheckpointTransfer {
                     Files.createLink(getReceivedPath(file), lease.getPath(file));
                 }
             }
+        }
+    }
+
+    private void deleteUnneededFiles(CheckpointManifest manifest) throws IOException {
+        Set<Path> unneeded = new HashSet<>(DurableFiles.listChildren(receivedDirectory));
+        manifest.files().forEach(file -> unneeded.remove(getReceivedPath(file)));
+        for (Path path : unneeded) {
+            Files.delete(path);
         }
     }
 

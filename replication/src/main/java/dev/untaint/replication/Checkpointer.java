@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.server.RaftServer;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * #MAX_RETAINED_INTERVALS} checkpoint intervals; past that, the replica needs a checkpoint transfer.
  */
 final class Checkpointer {
-    static final int MAX_RETAINED_INTERVALS = 16;
+    private static final int MAX_RETAINED_INTERVALS = 16;
 
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
@@ -29,13 +30,19 @@ final class Checkpointer {
     /** The indexes of the recent checkpoints, oldest first. Writer threads use it, one after another. */
     private final Deque<Long> recentIndexes = new ArrayDeque<>();
 
+    /** Called after each write, when the next checkpoint may start. */
+    private final Runnable idleListener;
+
     private long bytesSinceCheckpoint;
+    private @Nullable CompletableFuture<Void> pendingRequest;
+    private volatile boolean isWriting;
     private volatile @Nullable Thread writer;
 
-    Checkpointer(ReplicaOptions options, CheckpointStore store, Supplier<RaftServer.Division> division) {
-        this.options = options;
-        this.store = store;
+    Checkpointer(ReplicaContext context, Supplier<RaftServer.Division> division, Runnable idleListener) {
         this.division = division;
+        this.idleListener = idleListener;
+        options = context.options();
+        store = context.checkpoints();
         recentIndexes.add(store.getLastEntry().getIndex());
     }
 
@@ -44,14 +51,37 @@ final class Checkpointer {
         bytesSinceCheckpoint += entryBytes;
     }
 
-    /** Runs on the owner thread, when {@code machine} has just applied {@code lastEntry}. */
-    void startIfDue(CheckpointedStateMachine machine, TermIndex lastEntry) {
-        Thread previous = writer;
-        if (bytesSinceCheckpoint >= options.checkpointThresholdBytes() && (previous == null || !previous.isAlive())) {
-            bytesSinceCheckpoint = 0;
-            Checkpoint checkpoint = machine.captureCheckpoint();
-            writer = options.newThreadBuilder("checkpoint").start(() -> writeCheckpoint(checkpoint, lastEntry));
+    /** Makes a checkpoint due, and returns its completion. Runs on the owner thread. */
+    CompletableFuture<Void> requestCheckpoint() {
+        if (pendingRequest == null) {
+            pendingRequest = new CompletableFuture<>();
         }
+        return pendingRequest;
+    }
+
+    /** Runs on the owner thread, when the state machine is being closed. */
+    void failPendingRequest() {
+        if (pendingRequest != null) {
+            pendingRequest.completeExceptionally(new IOException("the replica stopped before the checkpoint"));
+        }
+    }
+
+    /** Runs on the owner thread, when {@code lastEntry} is the last that {@code machine} has applied. */
+    void startIfDue(CheckpointedStateMachine machine, TermIndex lastEntry) {
+        if (isWriting || (pendingRequest == null && bytesSinceCheckpoint < options.checkpointThresholdBytes())) {
+            return;
+        }
+        CompletableFuture<Void> completion = requestCheckpoint();
+        if (lastEntry.equals(store.getLastEntry())) {
+            completion.complete(null);
+        } else {
+            Checkpoint checkpoint = machine.captureCheckpoint();
+            isWriting = true;
+            writer = options.newThreadBuilder("checkpoint")
+                    .start(() -> writeCheckpoint(checkpoint, lastEntry, completion));
+        }
+        pendingRequest = null;
+        bytesSinceCheckpoint = 0;
     }
 
     void awaitCompletion() {
@@ -61,12 +91,17 @@ final class Checkpointer {
         }
     }
 
-    private void writeCheckpoint(Checkpoint checkpoint, TermIndex lastEntry) {
+    private void writeCheckpoint(Checkpoint checkpoint, TermIndex lastEntry, CompletableFuture<Void> completion) {
         try {
             store.writeCheckpoint(checkpoint, lastEntry);
+            completion.complete(null);
             purgeLog(lastEntry.getIndex());
         } catch (IOException | RuntimeException e) {
             LOG.warn("{}: the checkpoint at {} failed", options.groupName(), lastEntry, e);
+            completion.completeExceptionally(e);
+        } finally {
+            isWriting = false;
+            idleListener.run();
         }
     }
 
@@ -81,6 +116,6 @@ final class Checkpointer {
             firstRetainedIndex = Math.max(firstRetainedIndex, recentIndexes.removeFirst());
         }
         // Ratis logs a failed purge, and the next one covers the same segments.
-        var unused = division.get().getRaftLog().purge(firstRetainedIndex - 1);
+        var _ = division.get().getRaftLog().purge(firstRetainedIndex - 1);
     }
 }

@@ -2,6 +2,7 @@ package dev.untaint.replication;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,7 +14,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
-/** File operations that survive a power loss once they have returned. */
+/** Operations on a replica's directory. What they create or rename survives a power loss once they have returned. */
 final class DurableFiles {
     private DurableFiles() {}
 
@@ -40,6 +41,22 @@ final class DurableFiles {
         for (Path path : missing) {
             Files.createDirectories(path);
             syncPath(getParent(path));
+        }
+    }
+
+    /** Creates {@code directory} if absent, and locks it until the result is closed. */
+    static FileChannel lockDirectory(Path directory) throws IOException {
+        createDirectories(directory);
+        FileChannel channel =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (channel.tryLock() == null) {
+                throw new OverlappingFileLockException();
+            }
+            return channel;
+        } catch (IOException | OverlappingFileLockException e) {
+            channel.close();
+            throw new IOException(directory + " is in use by another replica, or cannot be locked", e);
         }
     }
 

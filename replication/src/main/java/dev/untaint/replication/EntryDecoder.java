@@ -8,10 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Restores the commands from the entries of {@link EntryEncoder}, in log order. Not thread-safe. */
 final class EntryDecoder {
-    private long term;
     private @Nullable ByteBuffer partialCommand;
 
-    /** Returns the commands that end in {@code entry}. A command that an earlier term left incomplete is dropped. */
+    /** Returns the commands that end in {@code entry}. */
     List<byte[]> decodeEntry(ByteString entry) {
         ByteBuffer input = entry.asReadOnlyByteBuffer();
         byte version = input.get();
@@ -19,8 +18,8 @@ final class EntryDecoder {
             throw new IllegalStateException(
                     "entry format version must be " + EntryEncoder.FORMAT_VERSION + ", got " + version);
         }
-        long entryTerm = input.getLong();
-        ByteBuffer command = entryTerm == term ? partialCommand : null;
+        input.position(EntryEncoder.HEADER_BYTES);
+        ByteBuffer command = partialCommand;
         List<byte[]> commands = new ArrayList<>();
         while (input.hasRemaining()) {
             if (command == null) {
@@ -34,9 +33,13 @@ final class EntryDecoder {
                 command = null;
             }
         }
-        term = entryTerm;
         partialCommand = command;
         return commands;
+    }
+
+    /** Must be called when a term begins: the previous leader may have committed only a part of a command. */
+    void dropIncompleteCommand() {
+        partialCommand = null;
     }
 
     boolean isAtCommandBoundary() {

@@ -155,28 +155,26 @@ final class FollowerAppender extends LogAppenderBase {
     /** Returns whether the follower has fsynced this leader's entries before {@code endIndex}. */
     private boolean handleReply(AppendEntriesReplyProto reply, long endIndex) throws IOException {
         FollowerInfo follower = getFollower();
-        switch (reply.getResult()) {
-            case SUCCESS -> {
-                follower.updateNextIndex(endIndex);
-                if (follower.updateMatchIndex(endIndex - 1)) {
-                    getLeaderState().onFollowerSuccessAppendEntries(follower);
-                }
-                follower.updateCommitIndex(reply.getFollowerCommit());
-                return true;
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            follower.updateNextIndex(endIndex);
+            if (follower.updateMatchIndex(endIndex - 1)) {
+                getLeaderState().onFollowerSuccessAppendEntries(follower);
             }
-            case INCONSISTENCY -> {
-                if (reply.getNextIndex() <= follower.getMatchIndex()) {
-                    // This is the only call of FollowerInfo that lowers the match index.
-                    follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
-                }
-                follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
-                return false;
-            }
-            default -> {
-                onFollowerTerm(reply.getTerm());
-                throw new IOException("follower in term " + reply.getTerm() + " replied " + reply.getResult());
-            }
+            follower.updateCommitIndex(reply.getFollowerCommit());
+            return true;
         }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+            if (reply.getNextIndex() <= follower.getMatchIndex()) {
+                // This is the only call of FollowerInfo that lowers the match index.
+                follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+            }
+            follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+            return false;
+        }
+        // LogAppender.onFollowerTerm takes the server's lock, which a leader that is stepping down holds while it waits
+        // for this thread.
+        getLeaderState().onFollowerTerm(follower, reply.getTerm());
+        throw new IOException("follower in term " + reply.getTerm() + " replied " + reply.getResult());
     }
 
     private void awaitEntryOrHeartbeat() throws InterruptedException {
@@ -197,6 +195,7 @@ final class FollowerAppender extends LogAppenderBase {
         peer.getOutput().writeLong(getRaftLog().getStartIndex());
         peer.awaitReply();
         Thread.sleep(RETRY_DELAY_MILLIS);
-        getFollower().setNextIndex(getServer().getStateMachine().getLatestSnapshot().getIndex() + 1);
+        getFollower()
+                .setNextIndex(getServer().getStateMachine().getLatestSnapshot().getIndex() + 1);
     }
 }

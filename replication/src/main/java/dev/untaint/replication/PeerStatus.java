@@ -23,7 +23,9 @@ record PeerStatus(long term, TermIndex lastEntry, Health health) {
                 Health.values()[input.readUnsignedByte()]);
     }
 
-    void writeTo(DataOutputStream output) throws IOException {
+    void sendReply(PeerConnection connection) throws IOException {
+        connection.beginReply();
+        DataOutputStream output = connection.getOutput();
         output.writeLong(term);
         output.writeLong(lastEntry.getTerm());
         output.writeLong(lastEntry.getIndex());

@@ -2,6 +2,7 @@ package dev.untaint.replication;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
@@ -28,6 +29,7 @@ final class Proposer {
     private final long term;
     private final RaftServer.Division division;
     private final CommitStatistics statistics;
+    private final long minEntryIntervalNanos;
     private final Consumer<Throwable> failureListener;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong pendingBytes = new AtomicLong();
@@ -40,12 +42,12 @@ final class Proposer {
     /** Counts the commits of all terms. */
     record CommitStatistics(LongAdder count, LongAdder totalNanos) {}
 
-    Proposer(
-            long term, RaftServer.Division division, CommitStatistics statistics, Consumer<Throwable> failureListener) {
+    Proposer(long term, RaftServer.Division division, ReplicaContext context, Consumer<Throwable> failureListener) {
         this.term = term;
         this.division = division;
-        this.statistics = statistics;
         this.failureListener = failureListener;
+        statistics = context.statistics();
+        minEntryIntervalNanos = context.options().minEntryInterval().toNanos();
         encoder = new EntryEncoder(term);
     }
 
@@ -84,8 +86,11 @@ final class Proposer {
             long callId = 0;
             for (ByteString entry = takeEntry(); entry != null; entry = takeEntry()) {
                 submitEntry(entry, callId++);
+                if (entry.size() < EntryEncoder.MAX_PAYLOAD_BYTES / 2) {
+                    TimeUnit.NANOSECONDS.sleep(minEntryIntervalNanos);
+                }
             }
-        } catch (IOException | RuntimeException | Error e) {
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
             handleFailure(e);
         }
     }
@@ -120,7 +125,7 @@ final class Proposer {
                 .build();
         long startNanos = System.nanoTime();
         // The division appends or refuses on this thread, so a refusal is handled before the next entry is taken.
-        var unused = ((RaftClientAsynchronousProtocol) division)
+        var _ = ((RaftClientAsynchronousProtocol) division)
                 .submitClientRequestAsync(request)
                 .whenComplete((reply, error) -> {
                     if (error != null || !reply.isSuccess()) {

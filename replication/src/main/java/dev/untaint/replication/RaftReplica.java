@@ -4,6 +4,7 @@ import dev.untaint.core.log.ReplicatedLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** One of the three replicas of a log. Any thread may call any method. */
@@ -25,6 +26,12 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
 
     /** Replaces the addresses of the other two replicas. */
     void updatePeers(List<InetSocketAddress> peers);
+
+    /**
+     * Writes a checkpoint that covers every entry this replica has applied. The result completes on any thread once it
+     * is fsynced, or fails with an {@link IOException} if the write fails or the replica is not running.
+     */
+    CompletableFuture<Void> createCheckpoint();
 
     ReplicaMetrics getMetrics();
 

@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
@@ -98,6 +99,13 @@ final class RatisSession implements Closeable {
     boolean isCaughtUp() {
         TermIndex lastEntry = findLastEntry();
         return lastEntry != null && context.guard().isAtVoteFloor(lastEntry);
+    }
+
+    int getLeaderReplica() {
+        RaftPeerId leader = getInfo().getLeaderId();
+        // Ratis clears the leader's id only after it has told the state machine of a step-down.
+        boolean isStale = division.getId().equals(leader) && !getInfo().isLeader();
+        return leader == null || isStale ? -1 : RatisTransport.toReplica(leader);
     }
 
     ReplicaRole getRole() {

@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 
@@ -15,7 +16,10 @@ import java.util.UUID;
  * @param replica this replica's index in {@code peers}
  * @param peers the addresses of the three replicas; this replica binds its own and no other
  * @param preferredLeader the replica that starts an election first when the whole group starts
- * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written
+ * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written; each entry counts
+ *     4 KiB more than its size
+ * @param minEntryInterval the time to wait after an entry that is less than half full; an entry has a fixed CPU cost,
+ *     so a few milliseconds trade commit latency for CPU on a small machine
  */
 public record ReplicaOptions(
         Path directory,
@@ -24,7 +28,8 @@ public record ReplicaOptions(
         int replica,
         List<InetSocketAddress> peers,
         int preferredLeader,
-        long checkpointThresholdBytes) {
+        long checkpointThresholdBytes,
+        Duration minEntryInterval) {
     public static final int REPLICA_COUNT = 3;
     public static final long DEFAULT_CHECKPOINT_THRESHOLD_BYTES = 64L << 20;
 
@@ -36,6 +41,21 @@ public record ReplicaOptions(
             throw new IllegalArgumentException(
                     "checkpointThresholdBytes must be positive, got " + checkpointThresholdBytes);
         }
+        if (minEntryInterval.isNegative()) {
+            throw new IllegalArgumentException("minEntryInterval must not be negative, got " + minEntryInterval);
+        }
+    }
+
+    /** Options for the lowest commit latency: {@code minEntryInterval} is zero. */
+    public ReplicaOptions(
+            Path directory,
+            String clusterId,
+            String groupName,
+            int replica,
+            List<InetSocketAddress> peers,
+            int preferredLeader,
+            long checkpointThresholdBytes) {
+        this(directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, Duration.ZERO);
     }
 
     UUID getGroupUuid() {

@@ -3,19 +3,17 @@ package dev.untaint.replication;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
@@ -29,10 +27,9 @@ import org.slf4j.LoggerFactory;
  * an ordinary start. It retries until it is closed. Any thread may call the public methods.
  */
 final class ReplicaSupervisor implements RaftReplica {
-    /** The replica stops below this much free space, and starts at twice as much. */
-    static final long MIN_FREE_BYTES = 32L << 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final long MIN_FREE_BYTES = 32L << 20;
+    private static final long START_FREE_BYTES = 2 * MIN_FREE_BYTES;
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final long RETRY_DELAY_MILLIS = 500;
 
@@ -77,12 +74,9 @@ final class ReplicaSupervisor implements RaftReplica {
             throws IOException {
         LogFiles logFiles = new LogFiles(options);
         logFiles.checkGroup();
-        DurableFiles.createDirectories(options.directory());
-        FileChannel lock = FileChannel.open(
-                options.directory().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel lock = DurableFiles.lockDirectory(options.directory());
         PeerNetwork network;
         try {
-            lockDirectory(lock, options.directory());
             network = new PeerNetwork(options);
         } catch (IOException e) {
             lock.close();
@@ -123,8 +117,7 @@ final class ReplicaSupervisor implements RaftReplica {
     @Override
     public int getLeaderReplica() {
         RatisSession current = session;
-        RaftPeerId leader = current == null ? null : current.getInfo().getLeaderId();
-        return leader == null ? -1 : RatisTransport.toReplica(leader);
+        return current == null ? -1 : current.getLeaderReplica();
     }
 
     @Override
@@ -150,6 +143,14 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public CompletableFuture<Void> createCheckpoint() {
+        RatisSession current = session;
+        return current == null
+                ? CompletableFuture.failedFuture(new IOException(stopReason))
+                : current.getDriver().createCheckpoint();
+    }
+
+    @Override
     public ReplicaMetrics getMetrics() {
         RatisSession current = session;
         PeerStatus status = storedStatus;
@@ -170,16 +171,6 @@ final class ReplicaSupervisor implements RaftReplica {
         fetcher.cancelFetch();
         stopReason = "closed";
         IOUtils.cleanup(LOG, directoryLock);
-    }
-
-    private static void lockDirectory(FileChannel lock, Path directory) throws IOException {
-        try {
-            if (lock.tryLock() == null) {
-                throw new IOException(directory + " is in use by another process");
-            }
-        } catch (OverlappingFileLockException e) {
-            throw new IOException(directory + " is in use by another replica", e);
-        }
     }
 
     private @Nullable Proposer findProposer() {
@@ -213,7 +204,7 @@ final class ReplicaSupervisor implements RaftReplica {
         }
         Path workingDirectory = options.directory().resolve("work");
         FileUtils.deleteFully(workingDirectory);
-        checkFreeSpace(2 * MIN_FREE_BYTES);
+        checkFreeSpace(START_FREE_BYTES);
         if (!guard.hasVoteFloor()) {
             // Before the slow steps, so that a peer that fails meanwhile does not block this start.
             guard.queryPeers();
@@ -331,7 +322,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private void checkFreeSpace(long requiredBytes) throws IOException {
         if (freeBytes.getAsLong() < requiredBytes) {
             throw new IOException(
-                    "disk full: " + options.directory() + " needs " + (2 * MIN_FREE_BYTES >> 20) + " MiB of free space");
+                    "disk full: " + options.directory() + " needs " + (START_FREE_BYTES >> 20) + " MiB of free space");
         }
     }
 
@@ -345,34 +336,22 @@ final class ReplicaSupervisor implements RaftReplica {
         }
     }
 
+    private PeerStatus getStatus() throws IOException {
+        PeerStatus stored = storedStatus;
+        return stored != null ? stored : requireSession().getStatus();
+    }
+
     private void handleRequest(PeerConnection.RequestType type, PeerConnection connection) throws IOException {
         switch (type) {
             case APPEND_ENTRIES -> requireSession().handleAppendEntries(connection);
             case REQUEST_VOTE -> requireSession().handleRequestVote(connection);
-            case GET_STATUS -> {
-                PeerStatus stored = storedStatus;
-                PeerStatus status = stored != null ? stored : requireSession().getStatus();
-                connection.beginReply();
-                status.writeTo(connection.getOutput());
-            }
+            case GET_STATUS -> getStatus().sendReply(connection);
             case OFFER_CHECKPOINT -> {
-                int leader = connection.getInput().readUnsignedByte();
-                long leaderStartIndex = connection.getInput().readLong();
-                if (session != null && context.checkpoints().getLastEntry().getIndex() < leaderStartIndex) {
-                    fetcher.startFetch(leader);
-                }
-                connection.beginReply();
+                // Without a session, the supervisor may be replacing the files that a fetch uses.
+                requireSession();
+                fetcher.handleOffer(connection, context.checkpoints().getLastEntry());
             }
-            case FETCH_CHECKPOINT -> sendCheckpoint(connection);
-        }
-    }
-
-    private void sendCheckpoint(PeerConnection connection) throws IOException {
-        try {
-            transfer.sendCheckpoint(connection);
-        } catch (CorruptStateException e) {
-            reportCorruption(String.valueOf(e.getMessage()));
-            throw e;
+            case FETCH_CHECKPOINT -> transfer.sendCheckpoint(connection, this::reportCorruption);
         }
     }
 

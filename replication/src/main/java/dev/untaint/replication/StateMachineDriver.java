@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 final class StateMachineDriver extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
     private static final int MAX_BACKLOG_BYTES = 8 << 20;
-    /** Roughly the heap that Ratis needs per entry, so that the byte bounds also bound the number of entries. */
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    /** Added to each entry's size, so that the byte bounds also bound the entries to replay after a restart. */
+    private static final int ENTRY_OVERHEAD_BYTES = 4 << 10;
 
     private final ReplicaContext context;
     private final CheckpointedStateMachine machine;
@@ -45,17 +45,16 @@ final class StateMachineDriver extends BaseStateMachine {
     private final CompletableFuture<RaftServer.Division> division = new CompletableFuture<>();
     private long configurationTerm;
     private volatile @Nullable Proposer proposer;
-    private volatile long appliedIndex;
+    private volatile TermIndex appliedEntry;
     private volatile boolean isStopped;
 
     StateMachineDriver(ReplicaContext context, CheckpointedStateMachine machine, Consumer<Throwable> failureListener) {
         this.context = context;
         this.machine = machine;
         this.failureListener = failureListener;
-        checkpointer = new Checkpointer(context.options(), context.checkpoints(), division::join);
-        TermIndex checkpointEntry = context.checkpoints().getLastEntry();
-        appliedIndex = checkpointEntry.getIndex();
-        setLastAppliedTermIndex(checkpointEntry);
+        checkpointer = new Checkpointer(context, division::join, () -> runOnOwner(this::checkpointIfDue));
+        appliedEntry = context.checkpoints().getLastEntry();
+        setLastAppliedTermIndex(appliedEntry);
     }
 
     /** Returns the proposer of the term that the state machine leads, or null. */
@@ -64,7 +63,12 @@ final class StateMachineDriver extends BaseStateMachine {
     }
 
     long getAppliedIndex() {
-        return appliedIndex;
+        return appliedEntry.getIndex();
+    }
+
+    CompletableFuture<Void> createCheckpoint() {
+        return CompletableFuture.completedFuture(this)
+                .thenComposeAsync(StateMachineDriver::requestCheckpoint, context.ownerExecutor());
     }
 
     /** Skips all later entries, and ends the state machine's leadership. */
@@ -77,6 +81,7 @@ final class StateMachineDriver extends BaseStateMachine {
     /** Waits for a checkpoint in progress and closes the state machine. Must follow {@link #stop}. */
     void closeMachine() {
         checkpointer.awaitCompletion();
+        runOnOwnerAndWait(checkpointer::failPendingRequest);
         runOnOwnerAndWait(machine::close);
     }
 
@@ -95,7 +100,8 @@ final class StateMachineDriver extends BaseStateMachine {
     /** Runs under the lock that guards the term, so an entry cannot slip into a later term of the same leader. */
     @Override
     public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
-        long term = EntryEncoder.readTerm(transaction.getClientRequest().getMessage().getContent());
+        long term = EntryEncoder.readTerm(
+                transaction.getClientRequest().getMessage().getContent());
         if (!Proposer.isLeaderOfTerm(division.join(), term)) {
             throw new StateMachineException("term " + term + " has ended", false);
         }
@@ -114,19 +120,22 @@ final class StateMachineDriver extends BaseStateMachine {
                 backlogPermits.release(entryBytes);
                 applyEntry(position, data);
                 checkpointer.recordEntry(entryBytes);
-                if (decoder.isAtCommandBoundary()) {
-                    checkpointer.startIfDue(machine, position);
-                }
+                checkpointIfDue();
             });
         }
         updateLastAppliedTermIndex(position);
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
+    /** Each term begins with a configuration entry, and there are no others. */
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
         configurationTerm = term;
-        runOnOwner(() -> appliedIndex = index);
+        runOnOwner(() -> {
+            decoder.dropIncompleteCommand();
+            appliedEntry = TermIndex.valueOf(term, index);
+            checkpointIfDue();
+        });
     }
 
     /** Ratis calls this right after it has applied the configuration entry that begins this leader's term. */
@@ -155,12 +164,26 @@ final class StateMachineDriver extends BaseStateMachine {
         if (!commands.isEmpty()) {
             machine.apply(commands);
         }
-        appliedIndex = position.getIndex();
+        appliedEntry = position;
+    }
+
+    private CompletableFuture<Void> requestCheckpoint() {
+        if (isStopped) {
+            return CompletableFuture.failedFuture(new IOException("the replica is stopping"));
+        }
+        runOnOwner(this::checkpointIfDue);
+        return checkpointer.requestCheckpoint();
+    }
+
+    private void checkpointIfDue() {
+        if (decoder.isAtCommandBoundary()) {
+            checkpointer.startIfDue(machine, appliedEntry);
+        }
     }
 
     private void beginLeadership(long term) {
         if (Proposer.isLeaderOfTerm(division.join(), term)) {
-            Proposer created = new Proposer(term, division.join(), context.statistics(), failureListener);
+            Proposer created = new Proposer(term, division.join(), context, failureListener);
             context.options().newThreadBuilder("proposer").start(created::submitEntries);
             proposer = created;
             LOG.info("{}: leading term {}", context.options().groupName(), term);

@@ -50,6 +50,7 @@ class EntryCodecTest {
         EntryDecoder decoder = new EntryDecoder();
 
         assertThat(decoder.decodeEntry(earlier.encodeNextEntry())).isEmpty();
+        decoder.dropIncompleteCommand();
         assertThat(decoder.decodeEntry(later.encodeNextEntry())).containsExactly(new byte[] {42});
     }
 }

@@ -16,9 +16,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The contract of the log when no disk loses data. */
 @Timeout(120)
+@Execution(ExecutionMode.CONCURRENT)
 class RaftReplicaTest {
     @TempDir
     private Path directory;
@@ -54,6 +57,48 @@ class RaftReplicaTest {
         assertThat(leader.getLog().getMetrics().commitCount()).isBetween(40L, 1_000L);
         assertThatThrownBy(() -> group.propose(leader, leader.getLeaderTerm(), RaftReplica.MAX_COMMAND_BYTES + 1))
                 .hasMessageContaining("at most");
+        group.assertConverges();
+    }
+
+    @Test
+    void minEntryIntervalSpacesSmallEntries() throws IOException {
+        group.stopAll();
+        group.setMinEntryInterval(Duration.ofMillis(200));
+        group.startAll();
+        group.awaitLeader();
+
+        assertThat(measureCommit().plus(measureCommit()).plus(measureCommit())).isGreaterThan(Duration.ofMillis(390));
+    }
+
+    @Test
+    void requestedCheckpointCoversAllAppliedEntriesAndIsRestored() throws IOException {
+        for (TestReplica replica : group.getReplicas()) {
+            assertThat(replica.findFiles("checkpoints/.*/manifest")).isEmpty();
+            replica.getLog().createCheckpoint().join();
+            replica.getLog().createCheckpoint().join();
+            assertThat(replica.findFiles("checkpoints/.*/ids-.*")).hasSize(1);
+        }
+        group.commitCommands(2);
+        RaftReplica stopped = group.awaitLeader().getLog();
+        group.stopAll();
+        assertThatThrownBy(stopped.createCheckpoint()::join).hasRootCauseMessage("closed");
+
+        group.startAll();
+
+        group.assertConverges();
+    }
+
+    @Test
+    void partlyCommittedCommandIsDroppedByTheNextLeader() {
+        TestReplica leader = group.awaitLeader();
+        long startIndex = leader.getLog().getMetrics().appliedIndex();
+        group.propose(leader, leader.getLeaderTerm(), RaftReplica.MAX_COMMAND_BYTES);
+        TestGroup.waitUntil("the first part", () -> leader.getLog().getMetrics().appliedIndex() > startIndex);
+
+        leader.setIsolated(true);
+        group.commitCommands(2);
+        leader.setIsolated(false);
+
         group.assertConverges();
     }
 
@@ -119,7 +164,8 @@ class RaftReplicaTest {
 
         group.getReplicas().forEach(replica -> replica.setFreeBytes(0));
         for (TestReplica replica : group.getReplicas()) {
-            TestGroup.waitUntil("the refusal", () -> replica.getLog().getProblem().startsWith("disk full"));
+            TestGroup.waitUntil(
+                    "the refusal", () -> replica.getLog().getProblem().startsWith("disk full"));
         }
         assertThat(group.findLeader()).isEmpty();
 
@@ -149,7 +195,8 @@ class RaftReplicaTest {
         try {
             group.propose(leader, leader.getLeaderTerm(), 30 << 20);
             group.commitCommands(1);
-            TestGroup.waitUntil("a backlog", () -> follower.getOwner().getQueue().size() >= 7);
+            TestGroup.waitUntil(
+                    "a backlog", () -> follower.getOwner().getQueue().size() >= 7);
             await().during(Duration.ofMillis(300))
                     .until(() -> follower.getOwner().getQueue().size() <= 8);
         } finally {

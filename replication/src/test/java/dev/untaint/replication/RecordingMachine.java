@@ -86,7 +86,9 @@ final class RecordingMachine implements CheckpointedStateMachine {
         Path file = workingDirectory.resolve("ids-%012d".formatted(sealedIdCount));
         sealedIdCount = ids.size();
         return directory -> {
-            Files.write(file, content.array());
+            if (content.capacity() > Long.BYTES) {
+                Files.write(file, content.array());
+            }
             linkFiles(workingDirectory, directory);
         };
     }

@@ -123,8 +123,7 @@ class RejoinTest {
     @EnumSource
     void groupRestartsWithOneDamagedDisk(DiskFault fault) throws IOException {
         Roles roles = commitOnTwoReplicasAndDamageOne(fault);
-        roles.holder().stop();
-        roles.lagging().stop();
+        group.stopAll();
         roles.lagging().setIsolated(false);
 
         group.startAll();
@@ -238,10 +237,12 @@ class RejoinTest {
         TestReplica holder = group.awaitLeader();
         TestReplica damaged = group.getOthers(holder).getFirst();
         TestReplica lagging = group.getOthers(holder).getLast();
-        damaged.stop();
-        damaged.backUpDisk();
-        group.start(damaged);
-        group.assertConverges();
+        if (fault == DiskFault.ROLLBACK) {
+            damaged.stop();
+            damaged.backUpDisk();
+            group.start(damaged);
+            group.assertConverges();
+        }
         lagging.setIsolated(true);
         group.commitCommands(5);
         damaged.stop();
@@ -256,9 +257,10 @@ class RejoinTest {
         long nextIndex = Long.parseLong(startIndex) + 10;
         TestGroup.waitUntil("a purge of the log", () -> {
             group.commitCommands(4);
-            return Stream.of(Objects.requireNonNull(DurableFiles.getParent(marker).toFile().list()))
+            return Stream.of(Objects.requireNonNull(
+                            DurableFiles.getParent(marker).toFile().list()))
                     .filter(name -> name.matches("log_\\d+-\\d+"))
-                    .allMatch(name -> Long.parseLong(name.split("[_-]")[1]) > nextIndex);
+                    .allMatch(name -> Long.parseLong(name.split("[_-]", -1)[1]) > nextIndex);
         });
     }
 

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.ratis.util.IOUtils;
 
 /** Three replicas in this process, on real sockets and files, with a {@link TcpProxy} on each link. */
@@ -28,6 +29,7 @@ final class TestGroup implements AutoCloseable {
     private final Map<List<TestReplica>, TcpProxy> proxies = new HashMap<>();
     private final List<Long> acknowledgedIds = new ArrayList<>();
     private final long checkpointThresholdBytes;
+    private Duration minEntryInterval = Duration.ZERO;
     private long nextId;
 
     TestGroup(Path directory, long checkpointThresholdBytes) throws IOException {
@@ -59,6 +61,11 @@ final class TestGroup implements AutoCloseable {
         return replicas.stream().filter(other -> !other.equals(replica)).toList();
     }
 
+    /** Applies to replicas that start later. */
+    void setMinEntryInterval(Duration minEntryInterval) {
+        this.minEntryInterval = minEntryInterval;
+    }
+
     void start(TestReplica replica) throws IOException {
         replica.start(new ReplicaOptions(
                 replica.getDirectory(),
@@ -67,7 +74,8 @@ final class TestGroup implements AutoCloseable {
                 replica.getIndex(),
                 getPeers(replica),
                 1,
-                checkpointThresholdBytes));
+                checkpointThresholdBytes,
+                minEntryInterval));
     }
 
     void startAll() throws IOException {
@@ -79,7 +87,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     void stopAll() {
-        replicas.forEach(TestReplica::stop);
+        runInParallel(TestReplica::stop);
     }
 
     /** Moves the stopped {@code replica} to a new address, which the others learn only from {@code updatePeers}. */
@@ -143,7 +151,15 @@ final class TestGroup implements AutoCloseable {
         for (TcpProxy proxy : proxies.values()) {
             proxy.close();
         }
-        replicas.forEach(TestReplica::close);
+        runInParallel(TestReplica::close);
+    }
+
+    /** Ratis takes up to a second to stop. */
+    private void runInParallel(Consumer<TestReplica> action) {
+        replicas.stream()
+                .map(replica -> Thread.ofPlatform().start(() -> action.accept(replica)))
+                .toList()
+                .forEach(Threads::joinThread);
     }
 
     private void createProxiesTo(TestReplica target) throws IOException {

@@ -54,7 +54,8 @@ final class TestReplica {
     }
 
     void start(ReplicaOptions options) throws IOException {
-        log = ReplicaSupervisor.start(options, owner, (_, working, checkpoint) -> createMachine(working, checkpoint), () -> freeBytes);
+        log = ReplicaSupervisor.start(
+                options, owner, (_, working, checkpoint) -> createMachine(working, checkpoint), () -> freeBytes);
     }
 
     void stop() {
