@@ -1,0 +1,150 @@
+package dev.untaint.core.shard;
+
+import static dev.untaint.core.shard.FakeService.DONE;
+import static dev.untaint.core.shard.FakeService.createReturn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The outbox and the inbox. */
+class ChildRequestsTest extends ShardFixture {
+    @Test
+    void childIsDeliveredWhenDurableAndAgainUntilItEnds() {
+        group.stalled = true;
+        send(0);
+        assertThat(takeMessages(CallMessage.Deliver.class)).isEmpty();
+
+        resumeLog();
+        RequestInfo child = takeMessage(CallMessage.Deliver.class).request();
+        assertThat(child.parentId()).isEqualTo(getSteps().getFirst().request().id());
+        assertThat(group.summary.pendingSends()).isOne();
+        crashAndRestart();
+        advance(2_100);
+        assertThat(takeMessages(CallMessage.Deliver.class))
+                .extracting(CallMessage.Deliver::request)
+                .containsExactly(child, child);
+
+        receiveFromRemote(new CallMessage.ChildEnded(child.id(), Outcome.HANDLER_FAILED, false));
+        advance(100);
+        assertThat(shard.getMetrics().counters()).containsEntry(Counter.CHILDREN_FAILED, 1L);
+        assertThat(group.summary.pendingSends()).isZero();
+        crashAndRestart();
+        advance(100);
+        assertThat(takeMessages(CallMessage.Deliver.class)).isEmpty();
+    }
+
+    @Test
+    void delayedChildDoesNotHoldBackTheWatermark() {
+        send(1_000);
+        advance(500);
+        send(0);
+        var immediate = takeMessage(CallMessage.Deliver.class);
+        assertThat(immediate.watermarkMillis()).isEqualTo(immediate.dueMillis());
+
+        advance(550);
+        assertThat(takeMessage(CallMessage.Deliver.class).watermarkMillis()).isEqualTo(immediate.dueMillis());
+    }
+
+    @Test
+    void watermarkStaysBelowTheChildOfRunningStep() {
+        List<Long> childIds = new ArrayList<>();
+        service.define("stuck", step -> {
+            childIds.add(step.send("remote", "r", "increment", NO_INPUT, 0));
+            return null;
+        });
+        submit("other", "stuck");
+        advance(100);
+        send(0);
+        assertThat(takeMessage(CallMessage.Deliver.class).watermarkMillis())
+                .isLessThanOrEqualTo(Ids.getTimeMillis(childIds.getFirst()));
+    }
+
+    @Test
+    void duplicateIsRejectedWhileRunningThenByMarkerThenByWatermark() {
+        var first = createDelivery();
+        group.stalled = true;
+        receiveFromRemote(first);
+        receiveFromRemote(first);
+        assertThat(takeMessages(CallMessage.ChildEnded.class)).isEmpty();
+        resumeLog();
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(Outcome.OK);
+
+        crashAndRestart();
+        receiveFromRemote(first);
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(Outcome.OK);
+
+        receiveFromRemote(createDelivery());
+        advance(1_100);
+        assertThat(group.getRecords(StreamRecord.MarkersExpired.class)
+                        .getFirst()
+                        .childIds())
+                .containsExactly(first.request().id());
+        crashAndRestart();
+        receiveFromRemote(first);
+        assertValue("k", 2);
+    }
+
+    @Test
+    void childThatTimesOutBeforeItsFirstStepRunsOnRedelivery() {
+        var delivery = createDelivery();
+        group.fence();
+        receiveFromRemote(delivery);
+        advance(11_000);
+        group.abortAttempt();
+        settle();
+        assertThat(takeMessages(CallMessage.ChildEnded.class)).isEmpty();
+
+        receiveFromRemote(delivery);
+        assertValue("k", 1);
+    }
+
+    @Test
+    void repairDropsUndeliveredChildrenOfMembers() {
+        group.undoneIds.add(Long.parseLong(getBody(send(1_000))));
+        long survivorId = Long.parseLong(getBody(send(1_000)));
+        fenceAndCommit();
+        assertThat(group.summary).extracting("pendingSends", "finishedEpoch").containsExactly(1L, 1);
+
+        advance(1_100);
+        var delivery = takeMessage(CallMessage.Deliver.class);
+        assertThat(delivery.request().id()).isEqualTo(survivorId);
+        assertThat(delivery.epoch()).isOne();
+    }
+
+    @Test
+    void growingOutboxRefusesCommandsButNotQueries() {
+        service.define("flood", step -> {
+            IntStream.range(0, 30_000).forEach(_ -> step.send("remote", "r", "increment", NO_INPUT, 0));
+            return DONE;
+        });
+        submit("k", "flood");
+        advance(100);
+        assertThat(takeMessages(CallMessage.Deliver.class)).hasSize(512);
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OVERLOADED);
+        assertThat(getOutcome(submit("k", "query"))).isEqualTo(Outcome.OK);
+
+        invoke(createRemoteRequest(false), 0, "k", "increment");
+        assertThat(takeMessage(CallMessage.Reply.class))
+                .extracting("outcome", "saturated")
+                .containsExactly(Outcome.OK, true);
+    }
+
+    private CompletableFuture<IngressResponse> send(long delayMillis) {
+        service.define("send", step -> createReturn(step.send("remote", "r", "increment", NO_INPUT, delayMillis)));
+        return submit("k", "send");
+    }
+
+    private CallMessage.Deliver createDelivery() {
+        long now = process.getWallMillis();
+        return new CallMessage.Deliver(createRemoteRequest(false), 0, "k", "increment", NO_INPUT, now, now);
+    }
+}

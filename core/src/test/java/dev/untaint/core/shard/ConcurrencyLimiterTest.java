@@ -1,0 +1,81 @@
+package dev.untaint.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The limiter in front of a queue that completes 10 requests per millisecond, under open-loop load. */
+class ConcurrencyLimiterTest {
+    private static final int CAPACITY = 10;
+
+    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
+    private final ArrayDeque<Long> queue = new ArrayDeque<>();
+    private long nowMillis;
+    private long serviceMillis = 5;
+
+    private record Totals(long refusedCount, long timelyCount, int maxQueueLength) {}
+
+    @Test
+    void overloadKeepsGoodputAndBoundsTheQueue() {
+        runLoad(1_000, 6, CAPACITY);
+        runLoad(4_000, 3 * CAPACITY, CAPACITY);
+        Totals overload = runLoad(10_000, 3 * CAPACITY, CAPACITY);
+        assertThat(overload.timelyCount()).isGreaterThan(9_500L * CAPACITY);
+        assertThat(overload.maxQueueLength()).isLessThan(400 * CAPACITY);
+
+        runLoad(1_000, 6, CAPACITY);
+        assertThat(runLoad(3_000, 6, CAPACITY).refusedCount()).isZero();
+        assertThat(runLoad(2_000, 6, 0).refusedCount()).isZero();
+    }
+
+    @Test
+    void stallAtNormalLoadRefusesNothing() {
+        for (int stallMillis : new int[] {250, 2_000}) {
+            runLoad(1_000, 8, CAPACITY);
+            assertThat(runLoad(stallMillis, 8, 0).refusedCount()).isZero();
+            assertThat(runLoad(10_000, 8, CAPACITY).refusedCount()).isZero();
+        }
+    }
+
+    @Test
+    void handlerThatIsSlowByNatureIsNotThrottled() {
+        serviceMillis = 700;
+        for (int rate = 1; rate < CAPACITY; rate++) {
+            assertThat(runLoad(2_000, rate, CAPACITY).refusedCount()).isZero();
+        }
+    }
+
+    @Test
+    void downstreamSaturationLowersTheLimitAtOnce() {
+        assertThat(limiter.tryAcquire()).isTrue();
+        limiter.release(1, true);
+        limiter.endWindow(0);
+        assertThat(IntStream.range(0, 100).filter(_ -> limiter.tryAcquire())).hasSize(8);
+    }
+
+    private Totals runLoad(int durationMillis, int offeredPerMillisecond, int capacity) {
+        long refusedCount = 0;
+        long timelyCount = 0;
+        int maxQueueLength = 0;
+        for (int elapsed = 0; elapsed < durationMillis; elapsed++) {
+            nowMillis++;
+            for (int index = 0; index < offeredPerMillisecond; index++) {
+                refusedCount += limiter.tryAcquire() && queue.add(nowMillis) ? 0 : 1;
+            }
+            for (int index = 0;
+                    index < capacity && !queue.isEmpty() && queue.element() + serviceMillis <= nowMillis;
+                    index++) {
+                long latencyMillis = nowMillis - queue.remove();
+                limiter.release(latencyMillis, false);
+                timelyCount += latencyMillis <= 1_000 ? 1 : 0;
+            }
+            maxQueueLength = Math.max(maxQueueLength, queue.size());
+            if (nowMillis % ConcurrencyLimiter.WINDOW_MILLIS == 0) {
+                limiter.endWindow(nowMillis);
+            }
+        }
+        return new Totals(refusedCount, timelyCount, maxQueueLength);
+    }
+}

@@ -1,0 +1,108 @@
+package dev.untaint.core.shard;
+
+import static dev.untaint.core.shard.FakeService.createReturn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Promise P5: the execution of effects, and their statuses in a repair. */
+class EffectsTest extends ShardFixture {
+    @Test
+    void effectRunsAfterItsAttemptRecordAndIsRetriedUnderOneId() {
+        long effectId = emit("email", 100).effectId();
+        group.stalled = true;
+        advance(200);
+        assertThat(service.executions).isEmpty();
+
+        resumeLog();
+        service.executions.getLast().onCompletion().accept(false);
+        advance(150);
+        crashAndRestart();
+        advance(50);
+        service.executions.getLast().onCompletion().accept(true);
+        advance(100);
+        crashAndRestart();
+        advance(100);
+        assertThat(service.executions)
+                .extracting(FakeService.Attempt::effectId)
+                .containsExactly(effectId, effectId, effectId);
+        assertThat(group.getRecords(StreamRecord.EffectAttempted.class)).hasSize(1);
+    }
+
+    /** Schedule 5: the activation must not release a member's pending effect. */
+    @Test
+    void effectThatFallsDueInTheFenceIsCancelledOnlyForMember() {
+        group.stage(emit("email", 100));
+        long survivorId = emit("email", 100).effectId();
+        group.fence();
+        advance(200);
+        assertThat(service.executions).isEmpty();
+
+        group.commit();
+        advance(200);
+        assertThat(getStatuses()).containsExactly(EffectStatus.CANCELLED);
+        assertThat(service.executions).extracting(FakeService.Attempt::effectId).containsExactly(survivorId);
+    }
+
+    /** Schedule 4: the effect may have been executed before the crash. */
+    @Test
+    void attemptWithoutOutcomeIsUnknownAndNotRepeated() {
+        var effect = emit("reservation", 0);
+        group.stage(effect);
+        group.fence();
+        crashAndRestart();
+        group.sendChunk(effect);
+        group.commit();
+        advance(1_000);
+        assertThat(getStatuses()).containsExactly(EffectStatus.UNKNOWN);
+        assertThat(service.executions).hasSize(1);
+        assertThat(service.compensations).isEmpty();
+    }
+
+    @Test
+    void attemptsInFlightAreAwaitedWithinTimeout() {
+        group.stage(emit("email", 0), emit("reservation", 0), emit("email", 0));
+        fenceAndCommit();
+        service.executions.get(0).onCompletion().accept(true);
+        service.executions.get(1).onCompletion().accept(true);
+        settle();
+        service.compensations.getFirst().onCompletion().accept(true);
+        advance(9_000);
+        assertThat(group.summary.finishedEpoch()).isZero();
+
+        advance(1_100);
+        assertThat(getStatuses())
+                .containsExactly(EffectStatus.IRREVERSIBLE, EffectStatus.COMPENSATED, EffectStatus.UNKNOWN);
+        assertThat(group.summary).extracting("pendingEffects", "finishedEpoch").containsExactly(0L, 1);
+    }
+
+    @Test
+    void compensatorIsRetriedBoundedNumberOfTimes() {
+        group.stage(emit("reservation", 0));
+        service.executions.getFirst().onCompletion().accept(true);
+        fenceAndCommit();
+        for (int index = 0; index < service.compensations.size(); index++) {
+            service.compensations.get(index).onCompletion().accept(false);
+            advance(2_000);
+        }
+        assertThat(service.compensations).hasSize(6);
+        assertThat(getStatuses()).containsExactly(EffectStatus.COMPENSATION_FAILED);
+    }
+
+    private FeedItem.MemberEffect emit(String type, long delayMillis) {
+        service.define("emit", step -> createReturn(step.emit(type, NO_INPUT, delayMillis)));
+        var response = submit("k", "emit");
+        return new FeedItem.MemberEffect(
+                Long.parseLong(getBody(response)), getResponse(response).requestId(), type, NO_INPUT);
+    }
+
+    private List<EffectStatus> getStatuses() {
+        return group.getRecords(StreamRecord.EffectResolved.class).stream()
+                .map(StreamRecord.EffectResolved::status)
+                .toList();
+    }
+}

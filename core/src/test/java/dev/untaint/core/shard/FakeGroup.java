@@ -1,0 +1,217 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.Append;
+import dev.untaint.core.message.StreamMessage.Commit;
+import dev.untaint.core.message.StreamMessage.Feed;
+import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.core.store.StoreLayout;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A log group for one stream. It answers at once unless it is stalled, and a test dictates the repair state. */
+final class FakeGroup {
+    final List<StreamRecord> records = new ArrayList<>();
+    final List<StreamMessage.ShardStatus> statuses = new ArrayList<>();
+    final List<StreamMessage.Lookup> lookups = new ArrayList<>();
+    final Set<Long> undoneIds = new HashSet<>();
+    StreamSummary summary = StreamSummary.EMPTY;
+    int leaderReplica;
+    boolean released;
+    /** Appends wait in {@link #stalledAppends}. */
+    boolean stalled;
+
+    boolean answersLookups = true;
+    /** Records up to here are only available as a base state. */
+    int basePosition;
+
+    private final FakeProcess process;
+    private final BiConsumer<Integer, Message> shard;
+    private final List<Append> stalledAppends = new ArrayList<>();
+    private final List<Commit> commits = new ArrayList<>();
+    private Stamp stamp = new Stamp(1, 0);
+    private StreamMessage.@Nullable OpenStream owner;
+    private @Nullable Stamp fence;
+    private @Nullable Feed feed;
+    private long chunkCount;
+    private long writerEpoch;
+    private long sequence;
+    private long idLimitMillis;
+
+    FakeGroup(FakeProcess process, BiConsumer<Integer, Message> shard) {
+        this.process = process;
+        this.shard = shard;
+    }
+
+    void receive(int nodeId, Message message) {
+        if (NodeIds.getReplica(nodeId) != leaderReplica) {
+            shard.accept(nodeId, new StreamMessage.NotLeader(leaderReplica));
+            return;
+        }
+        switch ((StreamMessage.FromShard) message) {
+            case StreamMessage.OpenStream open -> open(open);
+            case Append append when stalled -> stalledAppends.add(append);
+            case Append append -> append(append);
+            case StreamMessage.Fetch fetch -> send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch)));
+            case StreamMessage.ShardStatus status -> statuses.add(status);
+            case StreamMessage.Lookup lookup -> {
+                lookups.add(lookup);
+                if (answersLookups) {
+                    send(new StreamMessage.LookupResult(
+                            lookup.lookupId(),
+                            undoneIds.stream().mapToLong(id -> id).toArray()));
+                }
+            }
+        }
+    }
+
+    void resume() {
+        stalled = false;
+        stalledAppends.forEach(this::append);
+        stalledAppends.clear();
+    }
+
+    void loseStalledAppends() {
+        stalled = false;
+        stalledAppends.clear();
+    }
+
+    void electLeader(int replica) {
+        leaderReplica = replica;
+        stamp = new Stamp(stamp.term() + 1, 0);
+        sendDirective();
+    }
+
+    void closeStream() {
+        send(new StreamMessage.StreamClosed(writerEpoch));
+    }
+
+    /** Replaces the feed by an empty one for {@code epoch}. */
+    void startFeed(int epoch) {
+        stamp = stamp.next();
+        feed = new Feed(stamp, epoch, -1);
+        chunkCount = 0;
+        sendDirective();
+    }
+
+    void sendChunk(FeedItem... items) {
+        send(createChunk(items));
+    }
+
+    StreamMessage.FeedChunk createChunk(FeedItem... items) {
+        return new StreamMessage.FeedChunk(
+                Objects.requireNonNull(feed).id(), chunkCount++, FeedItem.CHUNK_CODEC.encode(List.of(items)));
+    }
+
+    void stage(FeedItem... items) {
+        startFeed(commits.size() + 1);
+        sendChunk(items);
+    }
+
+    void fence() {
+        fence = stamp.next();
+        sendDirective();
+    }
+
+    void abortAttempt() {
+        fence = null;
+        sendDirective();
+    }
+
+    void commit() {
+        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis()));
+        fence = null;
+        completeFeed();
+    }
+
+    void completeFeed() {
+        feed = feed == null ? null : new Feed(feed.id(), feed.epoch(), chunkCount);
+        sendDirective();
+    }
+
+    StreamMessage.ShardDirective createDirective() {
+        stamp = stamp.next();
+        return new StreamMessage.ShardDirective(stamp, writerEpoch, commits.size(), commits, fence, feed);
+    }
+
+    void send(Message message) {
+        shard.accept(NodeIds.ofLogNode(0, leaderReplica), message);
+    }
+
+    <T extends StreamRecord> List<T> getRecords(Class<T> type) {
+        return records.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    private void sendDirective() {
+        send(createDirective());
+    }
+
+    private void open(StreamMessage.OpenStream open) {
+        if (!open.equals(owner)) {
+            owner = open;
+            writerEpoch++;
+            sequence = 0;
+            released = false;
+        }
+        send(new StreamMessage.StreamOpened(
+                stamp.term(),
+                open.processId(),
+                open.openSequence(),
+                writerEpoch,
+                records.size(),
+                idLimitMillis,
+                process.getWallMillis()));
+        if (feed == null) {
+            sendDirective();
+        } else {
+            startFeed(feed.epoch());
+        }
+    }
+
+    private void append(Append append) {
+        if (append.writerEpoch() == writerEpoch && append.sequence() == sequence + 1) {
+            sequence++;
+            released = append.release();
+            idLimitMillis = append.idLimitMillis();
+            summary = Objects.requireNonNullElse(append.summary(), summary);
+            for (ByteReader reader = new ByteReader(append.records()); reader.hasRemaining(); ) {
+                records.add(StreamRecord.CODEC.decode(reader.readBytes()));
+            }
+        }
+        send(new StreamMessage.AppendAck(stamp.term(), writerEpoch, sequence, process.getWallMillis()));
+    }
+
+    /** Each page has one record or entry, so that tests cover paging. */
+    private StreamPage createPage(StreamMessage.Fetch fetch) {
+        int index = (int) fetch.afterPosition();
+        if (index >= basePosition && fetch.baseCursor() == null) {
+            return new StreamPage.Records(
+                    new long[] {index + 1}, List.of(StreamRecord.CODEC.encode(records.get(index))), index + 1);
+        }
+        InMemoryStore base = new InMemoryStore();
+        for (int position = 1; position <= basePosition; position++) {
+            StoreLayout.forEachMutation(
+                    position, records.get(position - 1), mutation -> base.write(List.of(mutation), 0));
+        }
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> values = new ArrayList<>();
+        base.scan(new byte[0], (key, value) -> keys.add(key) && values.add(value));
+        byte[] cursor = fetch.baseCursor();
+        int entry = cursor == null ? 0 : cursor[0];
+        byte[] nextCursor = entry + 1 < keys.size() ? new byte[] {(byte) (entry + 1)} : null;
+        return new StreamPage.Base(basePosition, List.of(keys.get(entry)), List.of(values.get(entry)), nextCursor);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.record.Value;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A service whose handlers are lists of steps. A handler is a query if its name starts with "query". */
+final class FakeService implements ServiceCode {
+    static final StepResult DONE = new StepResult.Return(new byte[0]);
+
+    /** One step. Returning null leaves it running. */
+    interface StepBody {
+        @Nullable StepResult run(StepContext step);
+    }
+
+    record Attempt(long effectId, Consumer<Boolean> onCompletion) {}
+
+    final List<Attempt> executions = new ArrayList<>();
+    final List<Attempt> compensations = new ArrayList<>();
+    final List<Invocation> invocations = new ArrayList<>();
+    boolean hasMaxOperation = true;
+    int abortCount;
+
+    private final Map<String, List<StepBody>> handlers = new HashMap<>();
+
+    void define(String name, StepBody... steps) {
+        handlers.put(name, List.of(steps));
+    }
+
+    static StepResult createReturn(Object output) {
+        return new StepResult.Return(output.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    static StepResult createCall(String service, String key, String handler) {
+        return new StepResult.Call(
+                List.of(new CallTarget(service, key, handler, handler.startsWith("query"), new byte[0])));
+    }
+
+    @Override
+    public @Nullable HandlerInfo findHandler(String name) {
+        return handlers.containsKey(name) ? new HandlerInfo(name.startsWith("query"), !name.equals("internal")) : null;
+    }
+
+    @Override
+    public Execution createExecution(Invocation invocation) {
+        invocations.add(invocation);
+        Iterator<StepBody> steps =
+                Objects.requireNonNull(handlers.get(invocation.handler())).iterator();
+        return new Execution() {
+            @Override
+            public void resume(StepContext step) {
+                StepResult result;
+                try {
+                    result = steps.next().run(step);
+                } catch (StepException error) {
+                    result = new StepResult.Fail(error.getOutcome(), String.valueOf(error.getMessage()));
+                }
+                if (result != null) {
+                    step.end(result);
+                }
+            }
+
+            @Override
+            public void abort() {
+                abortCount++;
+            }
+        };
+    }
+
+    @Override
+    public boolean hasOperation(String name) {
+        return hasMaxOperation && name.equals("max");
+    }
+
+    @Override
+    public Value applyOperation(String name, Value current, Value argument) {
+        return current.isAtLeast(((Value.Int) argument).value()) ? current : argument;
+    }
+
+    @Override
+    public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        executions.add(new Attempt(effectId, onCompletion));
+    }
+
+    @Override
+    public boolean hasCompensator(String type) {
+        return type.equals("reservation");
+    }
+
+    @Override
+    public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        compensations.add(new Attempt(effectId, onCompletion));
+    }
+}

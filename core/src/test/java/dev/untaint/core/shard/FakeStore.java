@@ -1,0 +1,60 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A store whose reads and writes a test can count and break. */
+final class FakeStore implements Store {
+    InMemoryStore contents = new InMemoryStore();
+    boolean corrupt;
+    boolean full;
+    int readCount;
+
+    @Override
+    public long getAppliedPosition() {
+        return contents.getAppliedPosition();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        checkIntact();
+        readCount++;
+        return contents.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+        checkIntact();
+        contents.scan(prefix, (key, value) -> {
+            readCount++;
+            return visitor.test(key, value);
+        });
+    }
+
+    @Override
+    public void write(List<Mutation> mutations, long appliedPosition) {
+        if (full) {
+            throw new UncheckedIOException(new IOException("no space left"));
+        }
+        contents.write(mutations, appliedPosition);
+    }
+
+    @Override
+    public void wipe() {
+        corrupt = false;
+        contents.wipe();
+    }
+
+    private void checkIntact() {
+        if (corrupt) {
+            throw new CorruptStoreException("checksum mismatch", new IOException());
+        }
+    }
+}
