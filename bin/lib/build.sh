@@ -28,7 +28,29 @@ build_runtime() {
   mkdir -p "$runtime"/{lib,native}
   { tr ':' '\n' <"$root/cli/target/runtime.classpath"; echo; } | xargs -d '\n' cp -t "$runtime/lib" "$root"/cli/target/untaint-cli-*.jar
   extract_native_libraries
+  create_aot_cache
   mv "$runtime.stamp" "$runtime/stamp"
+}
+
+# Runs a main class of the build. The arguments are JVM options, the class and its arguments.
+exec_java() {
+  local jars=("$runtime"/lib/*.jar) IFS=:
+  exec "$JAVA_HOME/bin/java" "@$root/launcher/src/main/resources/dev/untaint/launcher/jvm.options" \
+    "@$runtime/jvm.options" -cp "${jars[*]}${UNTAINT_CLASSPATH:+:$UNTAINT_CLASSPATH}" "$@"
+}
+
+# The cache only shortens start-up (journal/start-up.md), so a build without one is still usable.
+create_aot_cache() {
+  local cache=$runtime/untaint.aot log=$runtime/training.log
+  if (UNTAINT_CLASSPATH='' exec_java -XX:+UseSerialGC -Xmx1g "-XX:AOTCacheOutput=$cache" dev.untaint.cli.AotTraining \
+    "$runtime/training") >"$log" 2>&1 9>&-; then
+    # Relocation would write to the cache's pages, and so give each process its own copy of them.
+    printf '"%s"\n' "-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0 \
+      >>"$runtime/jvm.options"
+  else
+    echo "untaint: the training run failed, so nodes will start more slowly; see $log"
+  fi
+  rm -rf "$runtime/training"
 }
 
 # Otherwise each process unpacks its own copy into /tmp, shares no pages with the others, and leaks it when killed.

@@ -2,17 +2,21 @@ package dev.untaint.cli;
 
 import dev.untaint.client.ServiceClient;
 import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.Applications;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The training run of the JVM's AOT cache, which the build starts. It runs each role once in one JVM, so that every
  * later process maps their classes already loaded and linked. See {@code journal/start-up.md}.
  */
 final class AotTraining {
+    private static final long TIMEOUT_SECONDS = 120;
     private static final String SCRIPT = """
             {"ops": [
               {"op": "set", "field": "a", "value": "x"}, {"op": "add", "field": "b", "delta": 1}, {"op": "get_all"},
@@ -25,13 +29,16 @@ final class AotTraining {
 
     /** Takes an empty directory for the cluster. */
     static void main(String[] arguments) throws InterruptedException {
+        CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .execute(() -> Runtime.getRuntime().halt(1));
         ClusterSpec.Builder spec =
                 ClusterSpec.builder(ScriptApplication.NAME).service("s0", 1).service("s1", 1);
         spec.basePort(Ports.findFreeRange(spec.build()));
         ClusterDirectory directory = ClusterDirectory.create(Path.of(arguments[0]), spec.build());
         String directoryOption = "--dir=" + directory.path();
-        try (InProcessCluster cluster = InProcessCluster.start(directory, new ScriptApplication());
-                ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
+        // The nodes end with the JVM. Their data is discarded, so a graceful stop would only lengthen the build.
+        InProcessCluster cluster = InProcessCluster.start(directory, Applications.load(ScriptApplication.NAME));
+        try (ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
             client.callWithJson("attacker", "s0", "k", "command", SCRIPT).requireSuccess();
             client.callWithJson("user", "s0", "k", "command", SCRIPT).requireSuccess();
             client.callWithJson("user", "s0", "k", "query", "{\"ops\": [{\"op\": \"get\", \"field\": \"a\"}]}");

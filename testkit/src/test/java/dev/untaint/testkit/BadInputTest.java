@@ -53,7 +53,7 @@ class BadInputTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             s0      | command | {"ops": [                                                        | JSON
             s0      | command | {"ops": []} trailing                                             | JSON
-            s0      | command | ``                                                               | ops
+            s0      | command | ``                                                               | JSON
             s0      | command | [1]                                                              | ops
             missing | command | {"ops": []}                                                      | missing
             s0      | missing | {"ops": []}                                                      | missing
