@@ -60,7 +60,7 @@ final class HandlerInvoker {
                     .map(member -> "/" + Objects.requireNonNullElse(member.getPropertyName(), member.getIndex()))
                     .collect(Collectors.joining());
             throw new InvalidRequestException(
-                    "invalid input" + (pointer.isEmpty() ? "" : " at " + pointer) + ": " + e.getOriginalMessage());
+                    "invalid JSON input" + (pointer.isEmpty() ? "" : " at " + pointer) + ": " + e.getOriginalMessage());
         }
     }
 
