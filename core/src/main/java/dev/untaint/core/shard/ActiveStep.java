@@ -183,11 +183,12 @@ final class ActiveStep implements StepContext {
     }
 
     private <T> T runCommandOp(Supplier<T> op) {
-        return runOp(call.queryHandler ? ActiveStep::refuseWrite : op);
-    }
-
-    private static <T> T refuseWrite() {
-        throw new StepException(Outcome.INVALID_REQUEST, "a query cannot write, send or emit");
+        if (!call.queryHandler) {
+            return runOp(op);
+        }
+        return runOp(() -> {
+            throw new StepException(Outcome.INVALID_REQUEST, "a query cannot write, send or emit");
+        });
     }
 
     private synchronized <T> T runOp(Supplier<T> op) {

@@ -56,7 +56,7 @@ final class KeyState {
     KeyState(String key, Store store) {
         this.key = key;
         this.store = store;
-        bytes = KEY_OVERHEAD_BYTES + key.length();
+        bytes = KEY_OVERHEAD_BYTES + (long) key.length();
     }
 
     static int getValueBytes(Value value) {

@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Asks the group, in batches, whether commands of an older epoch were undone. A batch is resent until it is answered. */
+/** Asks the group, in batches, whether commands of an older epoch were undone. It resends until it has an answer. */
 final class Lookups {
     private static final int MAX_BATCH_ITEMS = 1_024;
     private static final int MAX_BATCHES_IN_FLIGHT = 4;

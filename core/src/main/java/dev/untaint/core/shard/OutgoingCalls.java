@@ -55,7 +55,7 @@ final class OutgoingCalls {
         this.context = context;
     }
 
-    /** Checks the target of a call, a child request or a client's request, and throws {@link StepException}. Thread-safe. */
+    /** Throws {@link StepException} if the target of a call or a request is invalid. Thread-safe. */
     static ShardInfo findOwner(ShardContext context, String service, String key, String handler, byte[] input) {
         Limits limits = context.options.limits();
         limits.checkName("key", key);

@@ -101,8 +101,8 @@ public final class Shard {
     }
 
     /**
-     * Finishes the running calls, releases the stream, writes the store and calls {@code onStopped}; all within a bounded
-     * time. A background task may still read the store then. Call it once.
+     * Finishes the running calls, releases the stream, writes the store and calls {@code onStopped}, in a bounded time.
+     * A background task may still read the store then. Call it once.
      */
     public void stop(Runnable onStopped) {
         context.events.execute(() -> {

@@ -55,8 +55,8 @@ class CallsTest extends ShardFixture {
     void runningStepHoldsOnlyItsOwnKey() {
         submit("k", "stuck");
         var waiting = submit("k", "increment");
-        assertThat(submit("other", "increment")).isDone();
-        assertThat(waiting).isNotDone();
+        assertThat(submit("other", "increment").isDone()).isTrue();
+        assertThat(waiting.isDone()).isFalse();
 
         runningSteps.getFirst().end(DONE);
         settle();
@@ -112,7 +112,7 @@ class CallsTest extends ShardFixture {
         advance(9_000);
         receiveFromRemote(new CallMessage.KeepAlive(callId));
         advance(9_000);
-        assertThat(response).isNotDone();
+        assertThat(response.isDone()).isFalse();
 
         advance(1_500);
         assertThat(getOutcome(response)).isEqualTo(Outcome.UNAVAILABLE);

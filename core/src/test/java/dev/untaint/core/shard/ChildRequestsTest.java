@@ -11,7 +11,6 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -138,7 +137,7 @@ class ChildRequestsTest extends ShardFixture {
                 .containsExactly(Outcome.OK, true);
     }
 
-    private CompletableFuture<IngressResponse> send(long delayMillis) {
+    private PendingResponse send(long delayMillis) {
         service.define("send", step -> createReturn(step.send("remote", "r", "increment", NO_INPUT, delayMillis)));
         return submit("k", "send");
     }

@@ -35,7 +35,7 @@ class CutoverTest extends ShardFixture {
         assertThat(getResponse(submit("k", "query")).underRepair()).isTrue();
         assertThat(getResponse(submit("clean", "query")).underRepair()).isFalse();
         advance(120);
-        assertThat(held).isNotDone();
+        assertThat(held.isDone()).isFalse();
 
         group.commit();
         settle();
@@ -51,7 +51,7 @@ class CutoverTest extends ShardFixture {
         group.fence();
         group.send(delayed);
         var held = submit("k", "increment");
-        assertThat(held).isNotDone();
+        assertThat(held.isDone()).isFalse();
 
         group.abortAttempt();
         settle();
@@ -103,7 +103,7 @@ class CutoverTest extends ShardFixture {
         var invoke = takeMessage(CallMessage.Invoke.class);
         group.undoneIds.add(invoke.request().id());
         reply(invoke, Outcome.OK, 1, true);
-        assertThat(response).isNotDone();
+        assertThat(response.isDone()).isFalse();
 
         fenceAndCommit();
         assertThat(getOutcome(response)).isEqualTo(Outcome.REQUEST_UNDONE);
@@ -128,7 +128,7 @@ class CutoverTest extends ShardFixture {
         group.records.add(new StreamRecord.Activation(1, 7));
         crashAndRestart();
         var query = submit("k", "query");
-        assertThat(query).isNotDone();
+        assertThat(query.isDone()).isFalse();
 
         group.sendChunk(compensation);
         group.completeFeed();
@@ -211,8 +211,8 @@ class CutoverTest extends ShardFixture {
         group.stage(createCompensation("k", 100));
         submit("k", "increment");
         fenceAndCommit();
-        assertThat(submit("k", "query")).isNotDone();
-        assertThat(submit("other", "increment")).isDone();
+        assertThat(submit("k", "query").isDone()).isFalse();
+        assertThat(submit("other", "increment").isDone()).isTrue();
         group.completeFeed();
         advance(100);
         assertThat(group.statuses.getLast().problem()).contains("has version 2, expected 1");

@@ -12,7 +12,6 @@ import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Promise P1: what leaves the shard, and when. */
@@ -22,9 +21,9 @@ class DurabilityTest extends ShardFixture {
         group.stalled = true;
         var command = submit("k", "increment");
         var sameKey = submit("k", "query");
-        assertThat(submit("other", "query")).isDone();
-        assertThat(command).isNotDone();
-        assertThat(sameKey).isNotDone();
+        assertThat(submit("other", "query").isDone()).isTrue();
+        assertThat(command.isDone()).isFalse();
+        assertThat(sameKey.isDone()).isFalse();
 
         resumeLog();
         assertThat(getOutcome(command)).isEqualTo(Outcome.OK);
@@ -102,7 +101,7 @@ class DurabilityTest extends ShardFixture {
         var invoke = takeMessage(CallMessage.Invoke.class);
         receiveFromRemote(new CallMessage.Confirm(new long[] {invoke.callId()}, true));
         reply(invoke, Outcome.OK, 0, false);
-        assertThat(late).isNotDone();
+        assertThat(late.isDone()).isFalse();
         assertThat(getOutcome(early)).isEqualTo(Outcome.OK);
     }
 
@@ -133,7 +132,7 @@ class DurabilityTest extends ShardFixture {
         assertThat(getSteps().getLast().ops()).containsExactly(new Op.Put("n", Value.ABSENT, new Value.Int(2)));
     }
 
-    private CompletableFuture<IngressResponse> submitDependentWrite() {
+    private PendingResponse submitDependentWrite() {
         service.define(
                 "dependent",
                 _ -> createCall("remote", "r", "query"),

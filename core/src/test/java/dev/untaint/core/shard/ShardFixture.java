@@ -20,8 +20,8 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The only shard of service "local", with a fake group. The test plays the only shard of service "remote". */
@@ -117,25 +117,22 @@ abstract class ShardFixture {
         settle();
     }
 
-    CompletableFuture<IngressResponse> submit(String key, String handler) {
-        CompletableFuture<IngressResponse> response = new CompletableFuture<>();
-        shard.submit(
-                new IngressRequest(key, handler, "alice", TraceId.NONE, NO_INPUT),
-                result -> assertThat(response.complete(result)).isTrue());
+    PendingResponse submit(String key, String handler) {
+        PendingResponse response = new PendingResponse();
+        shard.submit(new IngressRequest(key, handler, "alice", TraceId.NONE, NO_INPUT), response::complete);
         settle();
         return response;
     }
 
-    static IngressResponse getResponse(CompletableFuture<IngressResponse> response) {
-        assertThat(response).isDone();
-        return response.resultNow();
+    static IngressResponse getResponse(PendingResponse response) {
+        return Objects.requireNonNull(response.getResult(), "the request has no response");
     }
 
-    static Outcome getOutcome(CompletableFuture<IngressResponse> response) {
+    static Outcome getOutcome(PendingResponse response) {
         return getResponse(response).output().outcome();
     }
 
-    static String getBody(CompletableFuture<IngressResponse> response) {
+    static String getBody(PendingResponse response) {
         return getResponse(response).output().getMessage();
     }
 

@@ -45,7 +45,7 @@ class StreamLifecycleTest extends ShardFixture {
         group.stalled = true;
         advance(Leases.DURATION_MILLIS);
         var query = submit("k", "query");
-        assertThat(query).isNotDone();
+        assertThat(query.isDone()).isFalse();
 
         advance(5_100);
         assertThat(getOutcome(query)).isEqualTo(Outcome.UNAVAILABLE);
