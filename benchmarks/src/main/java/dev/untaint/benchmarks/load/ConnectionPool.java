@@ -26,6 +26,9 @@ final class ConnectionPool {
     private static final int MAX_QUEUE_LENGTH = 100_000;
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
+    /** Without this bound, a short stall opens a connection per queued request, which prolongs the stall. */
+    private static final int MAX_CONNECTING_COUNT = 4;
+
     private final Bootstrap bootstrap;
     private final String host;
     private final int maxConnectionCount;
@@ -86,7 +89,8 @@ final class ConnectionPool {
     }
 
     private void connectIfNeeded() {
-        if (connectingCount < queue.size() && connections.size() + connectingCount < maxConnectionCount) {
+        if (connectingCount < Math.min(queue.size(), MAX_CONNECTING_COUNT)
+                && connections.size() + connectingCount < maxConnectionCount) {
             connectingCount++;
             ChannelFuture attempt = bootstrap.connect();
             // A new task, because an attempt that fails at once would otherwise recurse through the whole queue.
@@ -101,6 +105,7 @@ final class ConnectionPool {
             attempt.channel().pipeline().addLast(connection);
             connections.add(connection);
             release(connection);
+            connectIfNeeded();
             return;
         }
         Exchange failed = queue.poll();
