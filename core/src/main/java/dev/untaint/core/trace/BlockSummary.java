@@ -12,7 +12,7 @@ final class BlockSummary {
     /** Larger operands and sums are folded event by event, so no arithmetic here overflows. */
     private static final long MAX_MAGNITUDE = 1L << 60;
 
-    /** The block has a surviving get or put, or a compensation. Its fold finds a member, or ends the difference. */
+    /** The block has a surviving get, a put or a compensation, which can add a member or end the difference. */
     private boolean requiresFold;
 
     private boolean requiresSymbolic;
@@ -39,19 +39,19 @@ final class BlockSummary {
     }
 
     /** Returns the state after the block, or null if only a fold of its events can tell. */
-    @Nullable
-    FoldState apply(FoldState entry, Value realAfter) {
+    @Nullable FoldState apply(FoldState entry, FoldState previousExit) {
         if (requiresFold || (entry.isSymbolic() ? requiresInteger : requiresSymbolic)) {
             return null;
         }
-        FoldState exit = entry.copy();
+        Value clean = entry.getClean();
         if (requiresInteger) {
-            if (!(entry.getClean() instanceof Value.Int(long value)) || value < minEntry || value > maxEntry) {
+            if (!(clean instanceof Value.Int(long value)) || value < minEntry || value > maxEntry) {
                 return null;
             }
-            exit.setClean(new Value.Int(value + deltaSum));
+            clean = new Value.Int(value + deltaSum);
         }
-        exit.skipWrite(cause, skippedEpoch, realAfter);
+        FoldState exit = entry.copy();
+        exit.skipBlock(previousExit, clean, cause, skippedEpoch);
         return exit;
     }
 
@@ -80,8 +80,14 @@ final class BlockSummary {
         if (kind == EventBlock.Kind.GET || kind == EventBlock.Kind.AT_LEAST) {
             return;
         }
+        boolean isMember = block.getRemovalEpoch(index) == FoldState.CURRENT_EPOCH;
+        if (isMember && kind == EventBlock.Kind.ADD && block.getOperand(index) == 0) {
+            requiresInteger = true;
+            return;
+        }
         skippedEpoch = Math.max(skippedEpoch, block.getRemovalEpoch(index));
-        if (block.getRemovalEpoch(index) == FoldState.CURRENT_EPOCH) {
+        if (isMember) {
+            requiresFold |= kind == EventBlock.Kind.PUT;
             cause = block.getRequestId(index);
             requiresSymbolic |= kind == EventBlock.Kind.APPLY;
         }

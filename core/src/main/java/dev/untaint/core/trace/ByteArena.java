@@ -36,7 +36,7 @@ final class ByteArena {
         return address;
     }
 
-    /** Like {@link #add}, but reuses the space at {@code address}, which may be {@link #NONE}, if it is large enough. */
+    /** Like {@link #add}, but reuses the space at {@code address}, which may be {@link #NONE}, if that suffices. */
     long replace(long address, byte[] bytes, int length) {
         if (address == NONE || length > getLength(address)) {
             return add(bytes, length);

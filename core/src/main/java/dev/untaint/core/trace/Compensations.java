@@ -19,7 +19,8 @@ import java.util.List;
  * is sent is queued once. One thread changes compensations; between such phases, one thread per shard may write chunks.
  */
 final class Compensations {
-    private static final int COMPENSATION_TAG = FeedItem.Compensation.class.getAnnotation(Tag.class).value();
+    private static final int COMPENSATION_TAG =
+            FeedItem.Compensation.class.getAnnotation(Tag.class).value();
     private static final Codec<Value> VALUE_CODEC = Codecs.get(Value.class);
     private static final Codec<List<FeedItem.OperationCall>> OPERATIONS_CODEC =
             Codecs.createListCodec(Codecs.get(FeedItem.OperationCall.class));

@@ -18,12 +18,19 @@ final class EarlierClosures {
 
     /** Returns the epoch that removed the request which has a step or a send at {@code offset}, or 0. */
     int findRemovalEpoch(long requestId, long offset) {
-        for (int index = closures.size() - 1; index >= 0 && offset < closures.get(index).endOffset(); index--) {
+        for (int index = closures.size() - 1;
+                index >= 0 && offset < closures.get(index).endOffset();
+                index--) {
             if (lookups.get(index).contains(requestId)) {
                 return closures.get(index).epoch();
             }
         }
         return 0;
+    }
+
+    /** Returns the offset from which no step belongs to an earlier closure. */
+    long getEndOffset() {
+        return closures.isEmpty() ? 0 : closures.getLast().endOffset();
     }
 
     long findCleanOffset(long offset) {

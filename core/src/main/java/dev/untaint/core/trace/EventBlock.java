@@ -47,11 +47,9 @@ final class EventBlock {
     long lastWritePosition;
 
     /** The state at fromOffset in the last fold. */
-    @Nullable
-    FoldState entry;
+    @Nullable FoldState entry;
     /** The state at toOffset, or null if the events have changed since the last complete fold. */
-    @Nullable
-    FoldState exit;
+    @Nullable FoldState exit;
 
     private @Nullable BlockSummary summary;
     private long[] events;
@@ -152,7 +150,9 @@ final class EventBlock {
             case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, removalEpoch, Kind.GET, 0);
             case Op.AtLeast atLeast -> addEvent(offset, requestId, removalEpoch, Kind.AT_LEAST, atLeast.threshold());
             case Op.Add add -> addEvent(offset, requestId, removalEpoch, Kind.ADD, add.delta());
-            case Op.Put(_, _, Value.Int(long value)) -> addEvent(offset, requestId, removalEpoch, Kind.PUT, value);
+            case Op.Put put
+            when put.after() instanceof Value.Int number ->
+                addEvent(offset, requestId, removalEpoch, Kind.PUT, number.value());
             case Op.Put put -> {
                 addEvent(offset, requestId, removalEpoch, Kind.PUT, 0);
                 setLastPayload(put.after(), getValueBytes(put.after()));
@@ -173,17 +173,16 @@ final class EventBlock {
         setLastPayload(change.after(), getValueBytes(change.after()));
     }
 
-    /** Returns whether the step of the events from {@code start} to {@code end} observes a difference if it survives. */
+    /** Returns whether the step from {@code start} to {@code end} observes a difference if it survives. */
     boolean observesDifference(int start, int end, FoldState before) {
         FoldState state = end - start == 1 ? before : before.copy();
         for (int index = start; index < end; index++) {
-            boolean differs =
-                    switch (getKind(index)) {
-                        case GET -> state.isDirty();
-                        case AT_LEAST -> state.changesAtLeast(getOperand(index));
-                        case ADD -> state.changesAdd(getOperand(index));
-                        case PUT, APPLY, COMPENSATION -> false;
-                    };
+            boolean differs = switch (getKind(index)) {
+                case GET -> state.isDirty();
+                case AT_LEAST -> state.changesAtLeast(getOperand(index));
+                case ADD -> state.changesAdd(getOperand(index));
+                case PUT, APPLY, COMPENSATION -> false;
+            };
             if (differs) {
                 return true;
             }
@@ -211,15 +210,21 @@ final class EventBlock {
         if (removalEpoch == FoldState.SURVIVES) {
             switch (kind) {
                 case ADD -> state.add(getOperand(index));
-                case APPLY -> state.applyOperation(getOffset(index), getApplication(index).after());
+                case APPLY ->
+                    state.applyOperation(getOffset(index), getApplication(index).after());
                 case COMPENSATION -> state.compensate((int) getOperand(index), getValue(index));
                 default -> state.put(getValue(index));
             }
         } else if (kind == Kind.APPLY) {
-            state.skipOperation(getOffset(index), getRequestId(index), removalEpoch, getApplication(index).after());
+            state.skipOperation(
+                    getOffset(index),
+                    getRequestId(index),
+                    removalEpoch,
+                    getApplication(index).after());
+        } else if (kind == Kind.ADD) {
+            state.skipAdd(getRequestId(index), removalEpoch, getOperand(index));
         } else {
-            Value after = kind == Kind.ADD ? state.getRealSum(getOperand(index)) : getValue(index);
-            state.skipWrite(getRequestId(index), removalEpoch, after);
+            state.skipPut(getRequestId(index), removalEpoch, getValue(index));
         }
     }
 

@@ -35,8 +35,7 @@ final class EventLoader {
     }
 
     /** Returns the record at {@code offset}, or null if it has expired, or belongs to a key with a colliding term. */
-    @Nullable
-    RecordView readKeyRecord(FieldName name, long offset) {
+    @Nullable RecordView readKeyRecord(FieldName name, long offset) {
         RecordView record = reader.read(offset);
         boolean matches = record != null
                 && record.getKey().contentEquals(name.key)
@@ -44,7 +43,7 @@ final class EventLoader {
         return matches ? record : null;
     }
 
-    /** Appends the events of the record at {@code offset}. The reads of removed requests are omitted, unless asked for. */
+    /** Appends the events of the record at {@code offset}. Removed requests' reads are optional. */
     void loadRecord(FieldName name, long offset, boolean includesRemovedReads, EventBlock block) {
         RecordView record = readKeyRecord(name, offset);
         if (record == null) {

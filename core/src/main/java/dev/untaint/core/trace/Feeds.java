@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the chunks of all shards' feeds from compensations and members' effects. Only the tracer's thread calls it. */
+/** Builds the chunks of all shards' feeds from compensations and members' effects. The tracer's thread calls it. */
 final class Feeds {
     private static final int MAX_REPAIR_RECORDS_PER_CALL = 16_384;
     private static final int CHUNKS_PER_THREAD = 16;
@@ -73,11 +73,18 @@ final class Feeds {
             return;
         }
         startedFeeds.andNot(restarted);
-        restarted.stream().mapToObj(effectsByShard::get).filter(Objects::nonNull).forEach(effects -> effects.sentCount = 0);
+        restarted.stream()
+                .mapToObj(effectsByShard::get)
+                .filter(Objects::nonNull)
+                .forEach(effects -> effects.sentCount = 0);
         List<Partition> all = partitions.getAll();
-        long fieldCount = all.stream().mapToLong(partition -> partition.table.getFieldCount()).sum();
+        long fieldCount = all.stream()
+                .mapToLong(partition -> partition.table.getFieldCount())
+                .sum();
         workers.runTasks(
-                all.size(), fieldCount / ITEMS_PER_UNIT, index -> all.get(index).compensations.restartFeeds(restarted));
+                all.size(),
+                fieldCount / ITEMS_PER_UNIT,
+                index -> all.get(index).compensations.restartFeeds(restarted));
     }
 
     /** Adds the shards that have a compensation or an effect, and those that have unsent items. */
@@ -102,7 +109,8 @@ final class Feeds {
         HistoryReader reader = context.history.createReader();
         LongArrayList offsets = new LongArrayList();
         long term = Terms.ofRepair(context.job.epoch());
-        reader.findOffsets(Index.REPAIR, term, false, repairOffset, repairEndOffset, MAX_REPAIR_RECORDS_PER_CALL, offsets);
+        reader.findOffsets(
+                Index.REPAIR, term, false, repairOffset, repairEndOffset, MAX_REPAIR_RECORDS_PER_CALL, offsets);
         for (int index = 0; index < offsets.size(); index++) {
             RecordView record = reader.read(offsets.getLong(index));
             if (record != null && record.isCompensated()) {
@@ -158,7 +166,8 @@ final class Feeds {
         if (partition == null) {
             return;
         }
-        int keyRow = partition.table.findKey(keyTerm, serviceHash, record.getKey().toByteArray());
+        int keyRow =
+                partition.table.findKey(keyTerm, serviceHash, record.getKey().toByteArray());
         for (OpCursor change = record.rewindOps(); keyRow != NameTable.NOT_FOUND && change.next(); ) {
             int row = partition.table.findField(keyRow, change.getField().toString());
             if (row != NameTable.NOT_FOUND) {

@@ -120,10 +120,10 @@ final class Fold {
         if (block.entry.isEquivalent(entry)) {
             return true;
         }
-        if (!block.entry.isInitialized() || !entry.isInitialized()) {
+        if (!entry.isInitialized() || !entry.isSameWithoutMembers(block.entry)) {
             return false;
         }
-        FoldState exit = block.getSummary().apply(entry, block.exit.getReal());
+        FoldState exit = block.getSummary().apply(entry, block.exit);
         if (exit == null
                 || (!context.job.frozen() && keyScans.findNext(keyRow, name, block.fromOffset) < block.toOffset)) {
             return false;

@@ -2,7 +2,6 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Value;
-import java.util.Objects;
 
 /**
  * The real and the clean value of a field at one point of its history. The clean value leaves out the writes of members
@@ -21,6 +20,8 @@ final class FoldState {
 
     private Value real = Value.ABSENT;
     private Value clean = Value.ABSENT;
+    /** The value without the earlier closures only. It is meaningless while the clean value is symbolic. */
+    private Value current = Value.ABSENT;
     /** If not {@link #CONCRETE}, the clean value is {@code clean} after the surviving operations from this offset. */
     private long symbolicOffset = CONCRETE;
     /** The last member whose write was skipped since the last surviving put, or {@link Ids#NONE}. */
@@ -33,6 +34,7 @@ final class FoldState {
         copy.initialized = initialized;
         copy.real = real;
         copy.clean = clean;
+        copy.current = current;
         copy.symbolicOffset = symbolicOffset;
         copy.cause = cause;
         copy.skippedEpoch = skippedEpoch;
@@ -83,16 +85,22 @@ final class FoldState {
 
     /** Returns whether the rest of a fold is the same from both states. Any member serves as the cause. */
     boolean isEquivalent(FoldState other) {
-        return initialized == other.initialized
+        return isSameWithoutMembers(other)
                 && skippedEpoch == other.skippedEpoch
                 && symbolicOffset == other.symbolicOffset
                 && clean.equals(other.clean);
+    }
+
+    /** Returns whether the states agree in all that does not depend on the members. */
+    boolean isSameWithoutMembers(FoldState other) {
+        return initialized == other.initialized && current.equals(other.current);
     }
 
     void initialize(Value before) {
         initialized = true;
         real = before;
         clean = before;
+        current = before;
     }
 
     void put(Value after) {
@@ -103,29 +111,38 @@ final class FoldState {
     }
 
     void add(long delta) {
-        real = getRealSum(delta);
-        Value sum = clean.add(delta);
-        // The sum is null only while a frozen job has not received all members.
-        clean = sum == null ? clean : sum;
-    }
-
-    Value getRealSum(long delta) {
-        return Objects.requireNonNull(real.add(delta), "a recorded add applies");
+        real = addIfApplicable(real, delta);
+        current = addIfApplicable(current, delta);
+        clean = addIfApplicable(clean, delta);
     }
 
     void applyOperation(long offset, Value after) {
-        if (!isSymbolic() && clean.equals(real)) {
+        if (!isSymbolic() && clean.equals(real) && clean.equals(current)) {
             clean = after;
         } else if (!isSymbolic()) {
             symbolicOffset = offset;
         }
         real = after;
+        current = after;
     }
 
-    void skipWrite(long requestId, int removalEpoch, Value after) {
-        real = after;
-        skippedEpoch = Math.max(skippedEpoch, removalEpoch);
-        cause = removalEpoch == CURRENT_EPOCH ? requestId : cause;
+    /** A member's put of the clean value ends the taint, as when an attack writes a whole configuration back. */
+    void skipPut(long requestId, int removalEpoch, Value after) {
+        if (removalEpoch == CURRENT_EPOCH && !isSymbolic() && clean.equals(after)) {
+            put(after);
+        } else {
+            skipWrite(requestId, removalEpoch, after);
+        }
+    }
+
+    void skipAdd(long requestId, int removalEpoch, long delta) {
+        if (delta == 0 && removalEpoch == CURRENT_EPOCH && !isSymbolic() && clean instanceof Value.Int) {
+            add(delta);
+        } else {
+            real = addIfApplicable(real, delta);
+            current = removalEpoch == CURRENT_EPOCH ? addIfApplicable(current, delta) : current;
+            recordSkip(requestId, removalEpoch);
+        }
     }
 
     /** An operation of an earlier closure is not part of this repair's history, so only a member's counts as lost. */
@@ -145,8 +162,28 @@ final class FoldState {
         }
     }
 
-    /** Replaces the clean value, for a summary of the surviving adds. */
-    void setClean(Value value) {
-        clean = value;
+    /** Moves over a summarized block. What does not depend on the members is taken from its {@code previousExit}. */
+    void skipBlock(FoldState previousExit, Value cleanAfter, long lastMemberId, int maxRemovalEpoch) {
+        real = previousExit.real;
+        current = previousExit.current;
+        clean = cleanAfter;
+        recordSkip(lastMemberId, maxRemovalEpoch);
+    }
+
+    private void skipWrite(long requestId, int removalEpoch, Value after) {
+        real = after;
+        current = removalEpoch == CURRENT_EPOCH ? after : current;
+        recordSkip(requestId, removalEpoch);
+    }
+
+    private void recordSkip(long requestId, int removalEpoch) {
+        skippedEpoch = Math.max(skippedEpoch, removalEpoch);
+        cause = removalEpoch == CURRENT_EPOCH ? requestId : cause;
+    }
+
+    /** An add that does not apply makes its request a member, which a frozen job may not have received yet. */
+    private static Value addIfApplicable(Value value, long delta) {
+        Value sum = value.add(delta);
+        return sum == null ? value : sum;
     }
 }

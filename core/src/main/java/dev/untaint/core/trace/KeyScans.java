@@ -6,6 +6,7 @@ import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,7 @@ final class KeyScans {
         return rangeCount * BYTES_PER_RANGE;
     }
 
-    private long lookUp(FieldName name, @Nullable TreeMap<Long, Long> ranges, long fromOffset) {
+    private long lookUp(FieldName name, @Nullable NavigableMap<Long, Long> ranges, long fromOffset) {
         long offset = skipRange(ranges, fromOffset);
         while (true) {
             offsets.clear();
@@ -92,7 +93,7 @@ final class KeyScans {
         }
     }
 
-    private static long skipRange(@Nullable TreeMap<Long, Long> ranges, long offset) {
+    private static long skipRange(@Nullable NavigableMap<Long, Long> ranges, long offset) {
         Map.Entry<Long, Long> range = ranges == null ? null : ranges.floorEntry(offset);
         return range == null ? offset : Math.max(offset, range.getValue());
     }

@@ -38,7 +38,8 @@ final class LargeRecordCache {
         }
         entries.putLast(offset, entry);
         int getAllIndex = entry.getAllIndexes.nextSetBit(0);
-        for (int index : entry.indexesByField.getOrDefault(field, IntArrayList.of()).toIntArray()) {
+        for (int index :
+                entry.indexesByField.getOrDefault(field, IntArrayList.of()).toIntArray()) {
             if (getAllIndex >= 0 && getAllIndex < index) {
                 ops.add(entry.ops.get(getAllIndex));
                 getAllIndex = entry.getAllIndexes.nextSetBit(index);
@@ -60,7 +61,9 @@ final class LargeRecordCache {
         for (OpCursor cursor = record.rewindOps(); cursor.next(); ) {
             Op op = cursor.decode();
             if (op instanceof Op.FieldOp fieldOp) {
-                entry.indexesByField.computeIfAbsent(fieldOp.field(), _ -> new IntArrayList(1)).add(entry.ops.size());
+                entry.indexesByField
+                        .computeIfAbsent(fieldOp.field(), _ -> new IntArrayList(1))
+                        .add(entry.ops.size());
             } else if (op instanceof Op.GetAll) {
                 entry.getAllIndexes.set(entry.ops.size());
             }

@@ -51,12 +51,14 @@ final class MarkedSearch {
 
     /** Searches the next page of the history before the end offset. Returns the work done. */
     long searchPage() {
-        long firstOffset = context.history.findFirstOffset(context.job.selector().fromMillis());
+        long firstOffset =
+                context.history.findFirstOffset(context.job.selector().fromMillis());
         long work = 0;
         while (!isComplete() && work < MAX_PAGE_RECORDS) {
             long fromOffset = Math.max(firstOffset, nextOffset);
             offsets.clear();
-            reader.findOffsets(index, terms[termIndex], false, fromOffset, context.endOffset, MAX_PAGE_RECORDS, offsets);
+            reader.findOffsets(
+                    index, terms[termIndex], false, fromOffset, context.endOffset, MAX_PAGE_RECORDS, offsets);
             for (int element = 0; element < offsets.size(); element++) {
                 StoredRecord stored = reader.readRecord(offsets.getLong(element));
                 if (stored != null && stored.record() instanceof StreamRecord.Step step) {

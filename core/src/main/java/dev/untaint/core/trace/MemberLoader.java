@@ -104,14 +104,15 @@ final class MemberLoader {
             for (int index = from; index < to; index++) {
                 long term = Terms.ofRequest(requestIds[index]);
                 offsets.clear();
-                reader.findOffsets(Index.REQUEST, term, true, fromOffset, context.endOffset, Integer.MAX_VALUE, offsets);
+                reader.findOffsets(
+                        Index.REQUEST, term, true, fromOffset, context.endOffset, Integer.MAX_VALUE, offsets);
                 for (int element = 0; element < offsets.size(); element++) {
                     loadStep(offsets.getLong(element), requestIds[index]);
                 }
             }
         }
 
-        /** Ignores the step of another request than {@code requestId}, if that is given: it is the step that sent it. */
+        /** If {@code requestId} is given, ignores the step of another request, which is its sender. */
         void loadStep(long offset, long requestId) {
             RecordView step = reader.read(offset);
             if (step == null || (requestId != Ids.NONE && step.getRequestId() != requestId)) {
@@ -128,7 +129,8 @@ final class MemberLoader {
             }
             if (writes) {
                 // An unknown shard fails here, with its id in the message.
-                long serviceHash = context.getServiceHash(context.topology.getShard(reader.getShardId()).id());
+                long serviceHash = context.getServiceHash(
+                        context.topology.getShard(reader.getShardId()).id());
                 writeOffsets.add(offset);
                 partitionIndexes.add(Partitions.getIndex(Terms.ofKey(serviceHash, step.getKey())));
             }

@@ -95,12 +95,13 @@ final class Partition {
         }
     }
 
-    /** Queues the dirty fields that a step in the tail reads or writes. A field that is clean stays clean. */
+    /** Queues the fields of a step in the tail. A clean field stays clean, unless the step is an earlier member's. */
     void addTailStep(int keyRow, long offset, List<Op> ops) {
+        boolean mayBeUndone = offset < context.earlierClosures.getEndOffset();
         for (Op op : ops) {
             if (op instanceof Op.FieldOp fieldOp) {
                 int row = table.findField(keyRow, fieldOp.field());
-                if (row != NameTable.NOT_FOUND && compensations.isDirty(row)) {
+                if (row != NameTable.NOT_FOUND && (compensations.isDirty(row) || mayBeUndone)) {
                     queue.add(row, offset);
                 }
             } else if (op instanceof Op.GetAll && !context.job.frozen()) {
@@ -138,7 +139,9 @@ final class Partition {
         RecordView step = Objects.requireNonNull(reader.read(offset), "the history of an open repair does not expire");
         long serviceHash = context.getServiceHash(reader.getShardId());
         int keyRow = table.findOrAddKey(
-                Terms.ofKey(serviceHash, step.getKey()), serviceHash, step.getKey().toByteArray());
+                Terms.ofKey(serviceHash, step.getKey()),
+                serviceHash,
+                step.getKey().toByteArray());
         long cleanOffset = context.earlierClosures.findCleanOffset(offset);
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind().hasField() && !op.getKind().isRead()) {

@@ -48,8 +48,7 @@ final class Partitions {
     }
 
     /** Returns null if no member wrote a key of the partition. */
-    @Nullable
-    Partition find(long keyTerm) {
+    @Nullable Partition find(long keyTerm) {
         return partitionsByIndex[getIndex(keyTerm)];
     }
 

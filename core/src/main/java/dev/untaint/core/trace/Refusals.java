@@ -16,7 +16,8 @@ final class Refusals {
             return "";
         }
         if (selector.requestIds() == null) {
-            return "the selector reaches back past retention" + describeCoverage(job) + "; set `from` to that time or later";
+            return "the selector reaches back past retention" + describeCoverage(job)
+                    + "; set `from` to that time or later";
         }
         for (long requestId : selector.requestIds()) {
             long timeMillis = Ids.getTimeMillis(requestId);

@@ -30,7 +30,8 @@ final class RequestSet {
 
     /** Returns false if the set already has {@code requestId}. */
     boolean add(long requestId) {
-        return buckets.computeIfAbsent(getBucket(requestId), _ -> new LongOpenHashSet(2)).add(requestId);
+        return buckets.computeIfAbsent(getBucket(requestId), _ -> new LongOpenHashSet(2))
+                .add(requestId);
     }
 
     boolean contains(long requestId) {

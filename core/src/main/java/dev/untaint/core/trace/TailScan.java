@@ -55,7 +55,8 @@ final class TailScan {
             partitions.visitKey(
                     stored.shardId(),
                     compensated.key(),
-                    (partition, keyRow) -> partition.addTailCompensation(keyRow, stored.offset(), compensated.changes()));
+                    (partition, keyRow) ->
+                            partition.addTailCompensation(keyRow, stored.offset(), compensated.changes()));
         }
     }
 }

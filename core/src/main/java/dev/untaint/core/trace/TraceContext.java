@@ -24,7 +24,8 @@ final class TraceContext {
         this.history = history;
         this.topology = topology;
         earlierClosures = new EarlierClosures(job.earlierClosures());
-        serviceHashes = new long[topology.getShards().stream().mapToInt(ShardInfo::id).max().orElse(0) + 1];
+        serviceHashes = new long
+                [topology.getShards().stream().mapToInt(ShardInfo::id).max().orElse(0) + 1];
         for (ShardInfo shard : topology.getShards()) {
             serviceHashes[shard.id()] = Terms.hashService(shard.service());
         }

@@ -117,7 +117,7 @@ public final class Tracer {
         if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
             MemberBatch batch = receivedBatches.removeFirst();
             context.members.addReceived(batch);
-            return batch.size() / 4 + 1;
+            return batch.size() / 4L + 1;
         }
         if (getLoadableCount() > 0) {
             return memberLoader.loadMembers(context.members.takePending(batchSize));

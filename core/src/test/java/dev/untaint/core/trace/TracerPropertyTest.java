@@ -1,0 +1,135 @@
+package dev.untaint.core.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs up to three overlapping repairs on random histories, under traffic, and compares them with the oracle. */
+class TracerPropertyTest {
+    private static final int SEED_FACTOR = Integer.getInteger("untaint.seedFactor", 1);
+
+    @ParameterizedTest
+    @CsvSource({"20, 1500", "150, 500", "2000, 50"})
+    void repairsMatchTheOracle(int stepCount, int seedCount) {
+        for (int seed = 0; seed < seedCount * SEED_FACTOR; seed++) {
+            try {
+                runRepairs(seed, stepCount, false);
+            } catch (AssertionError | RuntimeException error) {
+                throw new AssertionError("seed " + seed + " with stepCount " + stepCount + " failed", error);
+            }
+        }
+    }
+
+    @Test
+    void resultsDoNotDependOnThreadScheduling() {
+        for (int seed = 0; seed < 3; seed++) {
+            assertThat(runRepairs(seed, 15_000, true)).isEqualTo(runRepairs(seed, 15_000, false));
+        }
+    }
+
+    /** Returns the members of all repairs and their causes. */
+    private static List<String> runRepairs(int seed, int stepCount, boolean usesThreads) {
+        Random random = new Random(new Random(seed).nextLong() + stepCount);
+        int groupCount = 1 + random.nextInt(3);
+        TestCluster cluster = new TestCluster(groupCount, groupCount + random.nextInt(2));
+        Background background = new TestBackground(1 + random.nextInt(4), usesThreads);
+        RandomWorkload workload = new RandomWorkload(cluster, random, stepCount);
+        workload.runSteps(stepCount);
+        List<String> results = new ArrayList<>();
+        for (int repairCount = 1 + random.nextInt(3); repairCount > 0; repairCount--) {
+            TestRun run = TestRun.create(cluster, workload.drawSelector(), background);
+            for (int call = random.nextInt(40); call > 0; call--) {
+                run.advanceRandomly(random);
+                workload.runSteps(random.nextInt(stepCount / 40 + 2));
+            }
+            run.runRound();
+            assertConsistent(cluster, run);
+            assertSameFeeds(cluster, run, run.createFrozen(background).settle());
+            cluster.commit(run);
+            workload.removeMembers(run.getClosures().getFirst());
+            workload.runSteps(random.nextInt(stepCount / 4));
+            cluster.compensateKeys(random.nextInt(4));
+            assertRestartOmitsAppliedKeys(cluster, run, random.nextBoolean() ? run : run.createFrozen(background));
+            cluster.compensateKeys(Integer.MAX_VALUE);
+            results.add(Arrays.toString(run.getMemberIds())
+                    + Arrays.toString(run.getMembers(0).causes()));
+        }
+        OracleCheck.assertVerified(cluster);
+        return results;
+    }
+
+    private static void assertConsistent(TestCluster cluster, TestRun run) {
+        MemberBatch members = run.getMembers(0);
+        assertThat(Arrays.stream(members.causes())
+                        .allMatch(cause -> cause == MemberBatch.MARKED || members.indexOf(cause) >= 0))
+                .isTrue();
+        for (int index = 0; index < run.groups.size(); index++) {
+            TestRun.Group group = run.groups.get(index);
+            List<StagedFeed> feeds = group.shardIds.stream().map(run::getFeed).toList();
+            assertThat(run.getMembers(index).ids()).isEqualTo(members.ids());
+            assertThat(group.output.counts())
+                    .isEqualTo(new TraceCounts(
+                            Arrays.stream(members.causes())
+                                    .filter(cause -> cause == MemberBatch.MARKED)
+                                    .count(),
+                            members.size(),
+                            feeds.stream()
+                                    .mapToLong(feed -> feed.getCompensations().size())
+                                    .sum(),
+                            feeds.stream()
+                                    .mapToLong(feed -> feed.effects.size())
+                                    .sum()));
+            assertThat(group.output.shardsWithWork())
+                    .isEqualTo(group.shardIds.stream()
+                            .filter(id -> !run.getFeed(id).effects.isEmpty()
+                                    || !run.getFeed(id).compensationsByKey.isEmpty())
+                            .toList());
+        }
+        Map<Long, Long> expectedEffects = new TreeMap<>();
+        for (StoredRecord stored : cluster.records) {
+            if (stored.record() instanceof StreamRecord.Step step
+                    && members.indexOf(step.request().id()) >= 0) {
+                step.ops().stream()
+                        .filter(Op.Emit.class::isInstance)
+                        .forEach(op -> expectedEffects.put(
+                                ((Op.Emit) op).effectId(), step.request().id()));
+            }
+        }
+        Map<Long, Long> effects = new TreeMap<>();
+        cluster.topology.getShards().forEach(shard -> effects.putAll(run.getFeed(shard.id()).effects));
+        assertThat(effects).isEqualTo(expectedEffects);
+    }
+
+    private static void assertSameFeeds(TestCluster cluster, TestRun live, TestRun frozen) {
+        for (ShardInfo shard : cluster.topology.getShards()) {
+            assertThat(frozen.getFeed(shard.id()).compensationsByKey)
+                    .isEqualTo(live.getFeed(shard.id()).compensationsByKey);
+            assertThat(frozen.getFeed(shard.id()).effects).isEqualTo(live.getFeed(shard.id()).effects);
+        }
+    }
+
+    private static void assertRestartOmitsAppliedKeys(TestCluster cluster, TestRun live, TestRun restarted) {
+        List<FeedItem.Compensation> expected = live.getFeed(0).getCompensations().stream()
+                .filter(compensation -> cluster.isPending(0, compensation.key()))
+                .toList();
+        restarted.groups.forEach(group -> group.repairEndOffset = group.history.getEndOffset());
+        restarted.restartFeed(0);
+        assertThat(restarted.settle().getFeed(0).getCompensations()).isEqualTo(expected);
+    }
+}
