@@ -39,18 +39,6 @@ final class HistoryBenchmark {
         SyntheticHistory input = new SyntheticHistory(stepCount, Integer.parseInt(arguments[2]));
         System.gc();
         long startNanos = getProcessCpuNanos();
-        if (arguments.length > 3) {
-            try (RocksHistory history = new RocksHistory(directory, () -> SyntheticHistory.TOPOLOGY)) {
-                HistoryBenchmark benchmark = new HistoryBenchmark(input, history);
-                benchmark.measureAppends(stepCount, () -> false);
-                history.flush();
-                waitUntilIdle();
-                printResult("all threads, ns per step", getProcessCpuNanos() - startNanos, stepCount);
-                printResult("bytes per step", history.getDiskBytes(), stepCount);
-                benchmark.measureLookups();
-            }
-            return;
-        }
         try (SegmentHistory history =
                 SegmentHistory.open(directory.resolve("work"), null, () -> SyntheticHistory.TOPOLOGY, true, _ -> {})) {
             HistoryBenchmark benchmark = new HistoryBenchmark(input, history);
@@ -58,6 +46,8 @@ final class HistoryBenchmark {
             history.captureCheckpoint().writeTo(Files.createDirectory(directory.resolve("checkpoint")));
             waitUntilIdle();
             printResult("all threads, ns per step", getProcessCpuNanos() - startNanos, stepCount);
+            printResult("sealer, ns per step", sumThreadCpuNanos("history-sealer"), stepCount);
+            printResult("mergers, ns per step", sumThreadCpuNanos("history-.*merger"), stepCount);
             printResult("bytes per step", history.getDiskBytes(), stepCount);
             printResult("frame bytes per step", history.getEndOffset(), stepCount);
             printResult(
@@ -72,6 +62,13 @@ final class HistoryBenchmark {
 
     private static long getThreadCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private static long sumThreadCpuNanos(String namePattern) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches(namePattern))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     private static void waitUntilIdle() throws InterruptedException {
