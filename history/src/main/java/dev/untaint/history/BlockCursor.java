@@ -1,58 +1,63 @@
 package dev.untaint.history;
 
-import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes the blocks of an {@link IndexSection}. Reusable, and not thread-safe.
+ * Decodes the blocks of an {@link IndexSection}. Reusable, and not thread-safe. Each posting holds its differences from
+ * the one before. A block starts from its key in the block table, and from the run's start offset. Explicit lengths
+ * avoid the unpredictable branches of LEB128.
  *
  * <pre>
- * same key as the posting before:   LEB128 of (posting difference * 2)
- * another key:                      LEB128 of (zigzag(posting difference) * 2 + 1), LEB128 of the key difference
+ * | posting length (4 bits) | key length (4 bits) | key difference | zigzag posting difference |
  * </pre>
- *
- * A block starts from its key in the block table, and from the run's start offset.
  */
 final class BlockCursor implements PostingCursor {
-    private static final int MAX_POSTING_BYTES = 20;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_POSTING_BYTES = 1 + 2 * Long.BYTES;
+    private static final int LENGTH_BITS = 4;
+    private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
-    private final byte[] buffer = new byte[SectionHeader.BLOCK_POSTINGS * MAX_POSTING_BYTES];
-    private final ByteReader reader = new ByteReader(buffer, 0, 0);
+    private final byte[] buffer = new byte[SectionHeader.BLOCK_POSTINGS * MAX_POSTING_BYTES + Long.BYTES];
     private @Nullable IndexSection section;
     private int nextBlock;
+    private int position;
+    private int limit;
     private long key;
     private long posting;
 
     static void writePosting(ByteWriter writer, long keyDifference, long postingDifference) {
-        if (keyDifference == 0) {
-            writer.writeUnsigned(postingDifference << 1);
-        } else {
-            writer.writeUnsigned((postingDifference << 1 ^ postingDifference >> 63) << 1 | 1);
-            writer.writeUnsigned(keyDifference);
-        }
+        long zigzag = (postingDifference << 1) ^ (postingDifference >> (Long.SIZE - 1));
+        int keyBytes = countBytes(keyDifference);
+        int postingBytes = countBytes(zigzag);
+        writer.writeByte((postingBytes << LENGTH_BITS) | keyBytes);
+        writer.writeFixed(keyDifference, keyBytes);
+        writer.writeFixed(zigzag, postingBytes);
+    }
+
+    private static int countBytes(long value) {
+        return Long.BYTES - (Long.numberOfLeadingZeros(value) >>> 3);
     }
 
     /** Moves before the first posting of {@code block}. */
     void reset(IndexSection newSection, int block) {
         section = newSection;
         nextBlock = block;
-        reader.reset(buffer, 0, 0);
+        position = limit;
     }
 
     @Override
     public boolean next() {
-        if (!reader.hasRemaining() && !loadNextBlock()) {
+        if (position == limit && !loadNextBlock()) {
             return false;
         }
-        long head = reader.readUnsigned();
-        long difference = head >>> 1;
-        if ((head & 1) == 0) {
-            posting += difference;
-        } else {
-            posting += difference >>> 1 ^ -(difference & 1);
-            key += reader.readUnsigned();
-        }
+        int lengths = buffer[position++];
+        key += readFixed(lengths & LENGTH_MASK);
+        long zigzag = readFixed((lengths >>> LENGTH_BITS) & LENGTH_MASK);
+        posting += (zigzag >>> 1) ^ -(zigzag & 1);
         return true;
     }
 
@@ -66,6 +71,14 @@ final class BlockCursor implements PostingCursor {
         return posting;
     }
 
+    private long readFixed(int byteCount) {
+        long word = (long) WORD.get(buffer, position);
+        position += byteCount;
+        // Two shifts, because a single one by 64 would be one by 0.
+        int halfBits = byteCount * (Byte.SIZE / 2);
+        return word & ~(-1L << halfBits << halfBits);
+    }
+
     private boolean loadNextBlock() {
         IndexSection source = section;
         if (source == null || nextBlock >= source.getBlockCount()) {
@@ -73,7 +86,8 @@ final class BlockCursor implements PostingCursor {
         }
         key = source.getFirstKey(nextBlock);
         posting = source.getBasePosting();
-        reader.reset(buffer, 0, source.copyBlock(nextBlock++, buffer));
+        position = 0;
+        limit = source.copyBlock(nextBlock++, buffer);
         return true;
     }
 }

@@ -106,9 +106,7 @@ final class FileOutput implements AutoCloseable {
         }
 
         void writeInt(int value) throws IOException {
-            for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-                getWriter().writeByte(value >>> shift);
-            }
+            getWriter().writeFixed(value, Integer.BYTES);
         }
 
         void flush() throws IOException {

@@ -25,8 +25,6 @@ import java.util.stream.Stream;
 final class SyntheticHistory {
     record Append(int shardId, long firstPosition, byte[] records, long timeMillis) {}
 
-    record FieldSample(long term, long timeMillis) {}
-
     static final int SHARD_COUNT = 24;
     static final Topology TOPOLOGY = new Topology(
             1,
@@ -44,7 +42,7 @@ final class SyntheticHistory {
 
     final List<Append> appends = new ArrayList<>();
     final LongArrayList requestIds = new LongArrayList();
-    final List<FieldSample> fields = new ArrayList<>();
+    final LongArrayList fieldTerms = new LongArrayList();
 
     private final Random random = new Random(1);
     private final long[] positions = new long[SHARD_COUNT];
@@ -68,7 +66,7 @@ final class SyntheticHistory {
                 if (sampled && index == 0) {
                     String field = ((Op.FieldOp) step.ops().getFirst()).field();
                     requestIds.add(id);
-                    fields.add(new FieldSample(Terms.ofField("service-" + shardId, step.key(), field), timeMillis));
+                    fieldTerms.add(Terms.ofField("service-" + shardId, step.key(), field));
                 }
                 addStep(shardId, pending.get(shardId), step);
             }

@@ -42,10 +42,14 @@ public final class ByteWriter {
 
     /** Writes 8 bytes in little-endian order. */
     public void writeFixedLong(long value) {
+        writeFixed(value, Long.BYTES);
+    }
+
+    /** Writes the low {@code byteCount} bytes of {@code value}, from 0 to 8, in little-endian order. */
+    public void writeFixed(long value, int byteCount) {
         reserve(Long.BYTES);
-        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-            bytes[size++] = (byte) (value >>> shift);
-        }
+        ByteReader.FIXED_LONG.set(bytes, size, value);
+        size += byteCount;
     }
 
     public void writeUnsigned(long value) {
