@@ -40,10 +40,11 @@ exec_java() {
 }
 
 # The cache only shortens start-up (journal/start-up.md), so a build without one is still usable.
+# It holds no method profiles: with them, every process compiles the hot methods of all roles as it starts.
 create_aot_cache() {
   local cache=$runtime/untaint.aot log=$runtime/training.log
-  if (UNTAINT_CLASSPATH='' exec_java -XX:+UseSerialGC -Xmx1g "-XX:AOTCacheOutput=$cache" dev.untaint.cli.AotTraining \
-    "$runtime/training") >"$log" 2>&1 9>&-; then
+  if (UNTAINT_CLASSPATH='' exec_java -XX:+UseSerialGC -Xmx1g -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
+    "-XX:AOTCacheOutput=$cache" dev.untaint.cli.AotTraining "$runtime/training") >"$log" 2>&1 9>&-; then
     # Relocation would write to the cache's pages, and so give each process its own copy of them.
     printf '"%s"\n' "-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0 \
       >>"$runtime/jvm.options"

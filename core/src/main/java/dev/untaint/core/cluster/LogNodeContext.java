@@ -8,6 +8,7 @@ import java.util.function.Supplier;
  *
  * @param retentionMillis how long history is kept
  * @param maxClosureSize larger closures are refused
+ * @param maxTracerBytes a closure that needs more memory is refused
  */
 public record LogNodeContext(
         int nodeId,
@@ -15,7 +16,8 @@ public record LogNodeContext(
         Environment environment,
         ClusterClock clusterClock,
         long retentionMillis,
-        long maxClosureSize) {
+        long maxClosureSize,
+        long maxTracerBytes) {
 
     public int getGroup() {
         return NodeIds.getGroup(nodeId);

@@ -45,7 +45,8 @@ final class TracerDriver {
                 job,
                 term.state.getHistory(),
                 term.node.topology().get(),
-                term.node.environment().background());
+                term.node.environment().background(),
+                term.node.maxTracerBytes());
     }
 
     /** Creates a tracer that computes the compensations of {@code closure} again. */

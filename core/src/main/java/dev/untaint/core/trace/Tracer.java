@@ -29,7 +29,6 @@ import java.util.List;
 public final class Tracer {
     private static final int WORK_PER_THREAD = 16_384;
     private static final int MEMBERS_PER_THREAD = 1_024;
-    private static final int HEAP_BUDGET_PERCENT = 60;
 
     final TraceContext context;
     final Partitions partitions;
@@ -44,11 +43,6 @@ public final class Tracer {
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
 
     private String refusal;
-
-    /** Creates a tracer whose memory budget is {@value #HEAP_BUDGET_PERCENT}% of the heap. */
-    public Tracer(TraceJob job, History history, Topology topology, Background background) {
-        this(job, history, topology, background, Runtime.getRuntime().maxMemory() / 100 * HEAP_BUDGET_PERCENT);
-    }
 
     /** Creates a tracer that refuses a closure that needs more than {@code maxBytes}. A frozen job is never refused. */
     public Tracer(TraceJob job, History history, Topology topology, Background background, long maxBytes) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * their current state machines, which a replica replaces when it rebuilds itself from its peers.
  */
 public final class NodeReplicas implements TransportListener, AutoCloseable {
+    private static final int TRACER_HEAP_PERCENT = 60;
     private static final long CLUSTER_FILE_CHECK_MILLIS = 500;
     private static final long METADATA_CHECKPOINT_BYTES = 1 << 20;
 
@@ -59,7 +60,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 environment,
                 host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> topology, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
-                clusterFile.settings().maxClosureRequests());
+                clusterFile.settings().maxClosureRequests(),
+                Runtime.getRuntime().maxMemory() / 100 * TRACER_HEAP_PERCENT);
     }
 
     public void start() throws IOException {
@@ -173,7 +175,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public long getHistoryBytes() {
         GroupMachine machine = group;
-        return machine == null ? 0 : machine.getHistory().getDiskBytes() + machine.getHistory().getUnsealedBytes();
+        return machine == null
+                ? 0
+                : machine.getHistory().getDiskBytes() + machine.getHistory().getUnsealedBytes();
     }
 
     /** Returns why this node is not a working member of its groups, or an empty string. */

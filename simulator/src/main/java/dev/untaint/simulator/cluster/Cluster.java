@@ -67,7 +67,8 @@ public final class Cluster {
                 "log group " + group,
                 events,
                 network,
-                (node, log) -> new LogGroup(node, log, GroupSnapshot.EMPTY, new PagedHistory(new MemoryHistory(node.topology()))),
+                (node, log) -> new LogGroup(
+                        node, log, GroupSnapshot.EMPTY, new PagedHistory(new MemoryHistory(node.topology()))),
                 Cluster::saveGroup,
                 commands -> durableState.applyGroupEntry(group, commands)));
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
@@ -90,14 +91,21 @@ public final class Cluster {
 
     /** The extreme rates are the ones that test leases, so a clock is exact, fastest or slowest. */
     MachineClock createClock() {
-        return new MachineClock(events, options.maxClockDrift() * events.getRandom().nextInt(-1, 2));
+        return new MachineClock(
+                events, options.maxClockDrift() * events.getRandom().nextInt(-1, 2));
     }
 
     LogNodeContext createContext(int nodeId, SimulatedProcess process) {
         Environment environment = network.createEnvironment(nodeId, process);
         ClusterClock clock = new ClusterClock(nodeId, this::getTopology, environment);
         return new LogNodeContext(
-                nodeId, this::getTopology, environment, clock, options.retentionMillis(), MAX_CLOSURE_SIZE);
+                nodeId,
+                this::getTopology,
+                environment,
+                clock,
+                options.retentionMillis(),
+                MAX_CLOSURE_SIZE,
+                Long.MAX_VALUE);
     }
 
     ServiceCode createServiceCode(SimulatedProcess process) {
@@ -149,6 +157,7 @@ public final class Cluster {
     }
 
     public ShardNode getOwner(String service, String key) {
-        return shardNodes.get(Objects.requireNonNull(topology.findOwner(service, key)).id());
+        return shardNodes.get(
+                Objects.requireNonNull(topology.findOwner(service, key)).id());
     }
 }
