@@ -7,7 +7,9 @@ import dev.untaint.core.history.History;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,8 @@ import java.util.stream.IntStream;
 
 /** The calls about the whole cluster: its status and its history. */
 final class ClusterEndpoints {
+    private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
+
     private record GroupStatus(
             String leader, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
 
@@ -54,6 +58,9 @@ final class ClusterEndpoints {
                         LeaderClient.SHORT_TIMEOUT,
                         context -> Json.respond(
                                 context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
+        routes.post(
+                "/v1/checkpoints",
+                routing.byGroup(CHECKPOINT_TIMEOUT, this::createCheckpoint, this::createCheckpoints));
         routes.get("/v1/history", routing.asGroupList(_ -> prepareHistory()));
         routes.get(
                 "/v1/counters",
@@ -116,7 +123,7 @@ final class ClusterEndpoints {
     private List<GroupStatus> collectGroupStatuses(Context context) throws InterruptedException {
         List<Callable<GroupStatus>> calls = IntStream.range(0, routing.getGroupCount())
                 .<Callable<GroupStatus>>mapToObj(group -> () -> {
-                    try (InputStream body = routing.getFromGroup(context, group, LeaderClient.SHORT_TIMEOUT)) {
+                    try (InputStream body = routing.callGroup(context, group, LeaderClient.SHORT_TIMEOUT)) {
                         return Json.MAPPER.readValue(body, GroupStatus.class);
                     }
                 })
@@ -132,6 +139,18 @@ final class ClusterEndpoints {
             }
             return statuses;
         }
+    }
+
+    private void createCheckpoint(Context context) {
+        local.readGroup(_ -> replicas.createCheckpoint()).join();
+        Json.respond(context, Map.of());
+    }
+
+    private void createCheckpoints(Context context) throws IOException {
+        for (int group = 0; group < routing.getGroupCount(); group++) {
+            routing.callGroup(context, group, CHECKPOINT_TIMEOUT).close();
+        }
+        Json.respond(context, Map.of());
     }
 
     private Routing.ListWriter prepareHistory() {

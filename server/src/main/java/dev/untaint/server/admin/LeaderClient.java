@@ -66,7 +66,12 @@ final class LeaderClient implements AutoCloseable {
 
     /** Returns the body of a successful GET on behalf of the caller of {@code context}, or throws the error. */
     InputStream get(Context context, int group, String target, Duration timeout) throws IOException {
-        HttpResponse<InputStream> response = send(context, group, "GET", target, new byte[0], timeout);
+        return call(context, group, "GET", target, timeout);
+    }
+
+    /** As {@link #get}, for any method without a request body. */
+    InputStream call(Context context, int group, String method, String target, Duration timeout) throws IOException {
+        HttpResponse<InputStream> response = send(context, group, method, target, new byte[0], timeout);
         if (response.statusCode() == HttpStatus.OK.getCode()) {
             return response.body();
         }

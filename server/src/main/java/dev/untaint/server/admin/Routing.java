@@ -74,17 +74,22 @@ final class Routing {
                 context -> {
                     context.contentType(Json.LINES_TYPE);
                     for (int group = 0; group < getGroupCount(); group++) {
-                        try (InputStream lines = getFromGroup(context, group, LeaderClient.LONG_TIMEOUT)) {
+                        try (InputStream lines = callGroup(context, group, LeaderClient.LONG_TIMEOUT)) {
                             lines.transferTo(context.res().getOutputStream());
                         }
                     }
                 });
     }
 
-    /** Makes the GET call of {@code context} on one group. */
-    InputStream getFromGroup(Context context, int group, Duration timeout) throws IOException {
+    /** Makes the call of {@code context} on one group, without its body. */
+    InputStream callGroup(Context context, int group, Duration timeout) throws IOException {
         String query = context.queryString() == null ? "" : "&" + context.queryString();
-        return leaders.get(context, group, context.path() + "?" + GROUP_PARAMETER + "=" + group + query, timeout);
+        return leaders.call(
+                context,
+                group,
+                context.method().name(),
+                context.path() + "?" + GROUP_PARAMETER + "=" + group + query,
+                timeout);
     }
 
     int getGroupCount() {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -171,6 +172,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public String getNodeName() {
         return config.name();
+    }
+
+    /** Seals the history of this node's log group, which makes its size on disk final. */
+    public CompletableFuture<Void> createCheckpoint() {
+        return replicas.getFirst().log.createCheckpoint();
     }
 
     public long getHistoryBytes() {
