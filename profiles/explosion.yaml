@@ -8,7 +8,7 @@ cluster:
   service_jvm_options: [-Xms128m]
   log_jvm_options: [-Xms1g, -Xmx8g]
 population:
-  sellers: 10000
+  sellers: 6000
   listings_per_seller: 40
   buyers: 1000000
 traffic:
