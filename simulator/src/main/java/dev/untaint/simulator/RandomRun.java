@@ -23,7 +23,7 @@ public final class RandomRun {
     /** The promise of a violation that is an exception in a state machine. */
     public static final String NO_EXCEPTION = "no exception";
 
-    private static final long STARTUP_MILLIS = 500;
+    private static final double HEAVY_PROBABILITY = 0.02;
     private static final double MAX_CLOCK_DRIFT = 0.05;
     private static final int MAX_MILESTONE_BURSTS = 40;
     private static final long MAX_FAULTY_MILLIS = 40_000;
@@ -105,9 +105,9 @@ public final class RandomRun {
         Cluster cluster = simulation.getCluster();
         var workload = new RandomWorkload(cluster, simulation.getClients(), simulation.getAdministrator(), createKeys());
         long durationMicros = events.drawMicros(1_500, 10_000);
-        int requestCount = scale == Scale.LARGE ? 5_000 : random.nextInt(20, 120);
-        events.runFor(STARTUP_MILLIS);
-        long endMicros = events.getMicros() + durationMicros;
+        int requestCount = scale == Scale.LARGE ? 5_000 : events.drawBoolean(HEAVY_PROBABILITY) ? random.nextInt(300, 1_500) : random.nextInt(20, 120);
+        
+        
         workload.start(durationMicros, requestCount);
 
         FaultInjector faults = new FaultInjector(cluster, simulation.getSink(), random.nextInt(12));
@@ -126,7 +126,7 @@ public final class RandomRun {
                 faults.scheduleFaultAfter(envelope);
             }
         }));
-        while (events.getMicros() < endMicros || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
+        while (events.getMicros() < durationMicros || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
             events.runFor(100);
         }
         faults.healAll();

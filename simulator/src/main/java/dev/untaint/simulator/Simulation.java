@@ -22,7 +22,9 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ProgramService;
 import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,7 +43,8 @@ public final class Simulation {
 
     private final EventQueue events;
     private final CallRegistry calls = new CallRegistry();
-    private final EffectSink sink;
+    private final Set<ServiceOperation> deployedOperations = EnumSet.allOf(ServiceOperation.class);
+ private final EffectSink sink;
     private final Cluster cluster;
     private final Clients clients;
     private final Administrator administrator;
@@ -49,7 +52,7 @@ public final class Simulation {
     public Simulation(EventQueue events, ClusterOptions options) {
         this.events = events;
         sink = new EffectSink(events);
-        cluster = new Cluster(events, options, process -> new ProgramService(calls, sink, process));
+        cluster = new Cluster(events, options, process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations)));
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
@@ -69,6 +72,11 @@ public final class Simulation {
 
     public EffectSink getSink() {
         return sink;
+    }
+
+    /** Returns the mutable set of the operations that the service code of a newly started shard has. */
+    public Set<ServiceOperation> getDeployedOperations() {
+        return deployedOperations;
     }
 
     /** Submits {@code program} to the newest process of its key's owner. */
@@ -111,7 +119,8 @@ public final class Simulation {
         DurableState durableState = cluster.getDurableState();
         return Stream.<Stream<?>>of(
                         Stream.of("an administrator's command").filter(_ -> administrator.hasPendingCommands()),
-                        durableState.getRepairs().stream().filter(Simulation::isUnfinished),
+                        Stream.of("a call in transit").filter(_ -> cluster.getNetwork().hasCallsInTransit()),
+ durableState.getRepairs().stream().filter(Simulation::isUnfinished),
                         clients.getRequests().stream().filter(ClientRequest::isPending),
                         durableState.getStreams().stream().filter(stream -> hasWork(stream.summary(), durableState)),
                         cluster.getShardNodes().stream()

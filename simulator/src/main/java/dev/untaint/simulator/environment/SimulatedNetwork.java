@@ -45,6 +45,7 @@ public final class SimulatedNetwork {
     private final List<Filter> filters = new ArrayList<>();
     private final List<Partition> partitions = new ArrayList<>();
     private NetworkConditions conditions = NetworkConditions.RELIABLE;
+    private long lastCallArrivalMicros;
 
     public SimulatedNetwork(EventQueue events) {
         this.events = events;
@@ -73,6 +74,10 @@ public final class SimulatedNetwork {
     public Runnable addPartition(Partition partition) {
         partitions.add(partition);
         return () -> partitions.remove(partition);
+    }
+
+    public boolean hasCallsInTransit() {
+        return lastCallArrivalMicros > events.getMicros();
     }
 
     public boolean isReachable(int sender, int receiver) {
@@ -118,6 +123,9 @@ public final class SimulatedNetwork {
     }
 
     private void deliverAfter(long delayMicros, Envelope envelope) {
+        if (envelope.message() instanceof CallMessage) {
+            lastCallArrivalMicros = Math.max(lastCallArrivalMicros, events.getMicros() + delayMicros);
+        }
         byte[] bytes = Message.CODEC.encode(envelope.message());
         events.schedule(delayMicros, () -> {
             Endpoint endpoint = selectEndpoint(envelope.receiver());

@@ -77,7 +77,7 @@ public final class ExactlyOnceInvariant implements Invariant {
         Map<SimulatedProcess, Administrator.Poll> firstEqualPolls = new HashMap<>();
         for (Administrator.Poll poll : run.administrator().getPolls()) {
             Administrator.Poll first = firstEqualPolls.merge(
-                    poll.process(), poll, (old, next) -> old.statuses().equals(next.statuses()) ? old : next);
+                    poll.process(), poll, (old, next) -> old.statuses().equals(next.statuses()) && old.fetchCount() == next.fetchCount() ? old : next);
             for (RepairStatus status : poll.statuses()) {
                 boolean isWorking =
                         switch (status.phase()) {

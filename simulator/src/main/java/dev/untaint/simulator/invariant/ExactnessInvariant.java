@@ -1,10 +1,12 @@
 package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ExecutedStep;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +14,11 @@ import java.util.function.Consumer;
 
 /** P2: the closures obey the four rules, and every step, change and final value is that of the history without them. */
 final class ExactnessInvariant implements Invariant {
+    /** A node's estimate of cluster time lags by a message's latency. */
+    private static final long LATENCY_TOLERANCE_MILLIS = 5;
+    /** An estimate drifts for as long as its samples are kept, on the log node and again on the shard. */
+    private static final long DRIFT_PERIOD_MILLIS = 20_000;
+
     @Override
     public String getPromise() {
         return "P2";
@@ -22,6 +29,7 @@ final class ExactnessInvariant implements Invariant {
         Verdict verdict = OracleAdapter.verify(run);
         verdict.examples().forEach(report);
         checkStatuses(run, verdict, report);
+ run.getDurableState().getRepairs().forEach(repair -> checkSelectorEnd(run, repair, report));
         for (int group = 1; group < run.cluster().getOptions().groupCount(); group++) {
             if (!listMembers(run.getDurableState().getClosures(group)).equals(listMembers(run.model().getClosures()))) {
                 report.accept("log groups 0 and " + group + " saved different closures");
@@ -32,6 +40,23 @@ final class ExactnessInvariant implements Invariant {
             int epoch = ((StreamRecord.Step) durable.record()).epoch();
             if (!run.model().explainsCommandStep(step, durable.position(), epoch)) {
                 report.accept(step + " did not see history " + epoch);
+            }
+        }
+    }
+
+    /** The oracle compares id times. This checks that they are right: a forgery that precedes the repair is undone. */
+    private static void checkSelectorEnd(RunRecord run, Repair repair, Consumer<String> report) {
+        Repair.Committed commit = repair.findCommit();
+        if (commit == null || repair.selector().fromMillis() != 0) {
+            return;
+        }
+        long endMillis = run.administrator().getSubmissionMillis(repair) - LATENCY_TOLERANCE_MILLIS - (long) (DRIFT_PERIOD_MILLIS * run.cluster().getOptions().maxClockDrift());
+        for (ClientRequest request : run.acknowledgedRequests()) {
+            if (!request.getProgram().isQuery()
+                    && request.getPrincipal().equals(repair.selector().principal())
+                    && request.getEndMillis() < endMillis
+                    && run.model().getRemovalEpoch(request.getResponse().requestId()) > commit.epoch()) {
+                report.accept("repair " + repair.id() + " omits " + request + ", which ended " + (endMillis - request.getEndMillis()) + " ms earlier and whose id is " + (Ids.getTimeMillis(request.getResponse().requestId()) - repair.selector().toMillis()) + " ms after the selector's end");
             }
         }
     }

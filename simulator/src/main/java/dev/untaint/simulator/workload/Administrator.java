@@ -2,14 +2,21 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -20,18 +27,31 @@ public final class Administrator {
     private static final long RETRY_MICROS = 400_000;
     private static final long POLL_MICROS = 500_000;
 
-    /** The statuses that {@code process} showed as the leader, or an empty list if it did not lead or run. */
-    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses) {}
+    /**
+     * One look at a node of the metadata group.
+     *
+     * @param statuses empty if the node did not lead or run
+     * @param fetchCount the pages that recovering shards have asked for, which is progress that no status shows
+     */
+    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses, int fetchCount) {}
 
     private final Cluster cluster;
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
-    private int createdCount;
+    private final Set<Long> fetchIds = new HashSet<>();
+ private final Map<String, Long> submissionMillis = new HashMap<>();
+ 
     private int pendingCount;
 
     public Administrator(Cluster cluster) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
+        cluster.getNetwork().addFilter(envelope -> {
+            if (envelope.message() instanceof StreamMessage.Fetch fetch) {
+                fetchIds.add(fetch.fetchId());
+            }
+            return envelope;
+        });
         events.schedule(POLL_MICROS, this::pollStatuses);
     }
 
@@ -42,7 +62,8 @@ public final class Administrator {
      * @param onCreated gets the repair's id
      */
     public void createRepair(LongFunction<Selector> createSelector, boolean isApplied, Consumer<Long> onCreated) {
-        String idempotencyKey = "repair-" + createdCount++;
+        String idempotencyKey = "repair-" + getCreatedCount();
+ submissionMillis.put(idempotencyKey, events.getMillis());
         LongFunction<MetadataCommand> createCommand = timeMillis ->
                 new MetadataCommand.Create(createSelector.apply(timeMillis), isApplied, idempotencyKey, 0, timeMillis);
         new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
@@ -53,8 +74,13 @@ public final class Administrator {
         events.schedule(delayMicros, new Submission(_ -> command, _ -> {}));
     }
 
+    /** Returns the simulated time at which the administrator first asked for {@code repair}. */
+    public long getSubmissionMillis(Repair repair) {
+        return Objects.requireNonNull(submissionMillis.get(repair.idempotencyKey()));
+    }
+
     public int getCreatedCount() {
-        return createdCount;
+        return submissionMillis.size();
     }
 
     public boolean hasPendingCommands() {
@@ -75,7 +101,7 @@ public final class Administrator {
             List<RepairStatus> statuses = isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
             statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair " + status.repair().id()
                     + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
-            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses));
+            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses, fetchIds.size()));
         }
     }
 

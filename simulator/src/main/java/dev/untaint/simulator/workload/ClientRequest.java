@@ -4,6 +4,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.shard.IngressResponse;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Objects;
@@ -12,31 +13,43 @@ import org.jspecify.annotations.Nullable;
 /** A request as its client saw it. */
 public final class ClientRequest {
     private final Program program;
-    private final TraceId traceId;
+    private final String principal;
+ private final TraceId traceId;
     private final SimulatedProcess server;
     private final long startTimestamp;
     private @Nullable IngressResponse response;
     private List<ExecutedStep> steps = List.of();
     private long endTimestamp = DurableState.NEVER;
+ private long endMillis;
 
-    ClientRequest(Program program, TraceId traceId, SimulatedProcess server, long startTimestamp) {
+    ClientRequest(Program program, String principal, TraceId traceId, SimulatedProcess server, long startTimestamp) {
         this.program = program;
+ this.principal = principal;
         this.traceId = traceId;
         this.server = server;
         this.startTimestamp = startTimestamp;
     }
 
-    void complete(IngressResponse received, List<ExecutedStep> reportedSteps, long timestamp) {
+    void complete(IngressResponse received, List<ExecutedStep> reportedSteps, EventQueue events) {
         if (response != null) {
             throw new IllegalStateException("a second response " + received + " to " + this);
         }
         response = received;
         steps = reportedSteps;
-        endTimestamp = timestamp;
+        endTimestamp = events.createTimestamp();
+ endMillis = events.getMillis();
     }
 
     public Program getProgram() {
         return program;
+    }
+
+    public String getPrincipal() {
+        return principal;
+    }
+
+    public long getEndMillis() {
+        return endMillis;
     }
 
     public TraceId getTraceId() {

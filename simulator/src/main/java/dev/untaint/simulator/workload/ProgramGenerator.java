@@ -13,6 +13,9 @@ public final class ProgramGenerator {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_INSTRUCTIONS = 4;
     private static final int MAX_NUMBER = 6;
+    /** Two values of this size fill a chunk, so feeds have several chunks. */
+    private static final int LARGE_VALUE_BYTES = 40_000;
+    private static final double LARGE_VALUE_PROBABILITY = 0.04;
 
     private final EventQueue events;
     private final RandomGenerator random;
@@ -22,6 +25,8 @@ public final class ProgramGenerator {
     private final List<Kind> commandKinds = new ArrayList<>();
 
     private final List<Kind> queryKinds;
+ private final int byteCount;
+ private final double bytesProbability;
 
     private enum Kind {
         GET(3, true),
@@ -52,6 +57,9 @@ public final class ProgramGenerator {
         this.random = events.getRandom();
         this.keys = keys;
         fields = List.of("a", "b", "c", "d").subList(0, random.nextInt(1, 5));
+        boolean hasLargeValues = events.drawBoolean(LARGE_VALUE_PROBABILITY);
+        byteCount = hasLargeValues ? LARGE_VALUE_BYTES : 1;
+        bytesProbability = hasLargeValues ? 0.6 : 0.05;
         commandKinds.addAll(List.of(Kind.GET, Kind.SET, Kind.ADD));
         for (Kind kind : Kind.values()) {
             commandKinds.addAll(Collections.nCopies(random.nextInt(kind.maxWeight + 1), kind));
@@ -103,8 +111,10 @@ public final class ProgramGenerator {
 
     /** Byte strings and huge integers make later adds fail. */
     private Value drawValue() {
-        if (events.drawBoolean(0.05)) {
-            return new Value.Bytes(new byte[] {(byte) random.nextInt('x', 'z')});
+        if (events.drawBoolean(bytesProbability)) {
+            byte[] bytes = new byte[byteCount];
+            bytes[0] = (byte) random.nextInt('x', 'z');
+            return new Value.Bytes(bytes);
         }
         return new Value.Int(events.drawBoolean(0.03) ? Long.MAX_VALUE - random.nextInt(MAX_NUMBER) : drawNumber());
     }

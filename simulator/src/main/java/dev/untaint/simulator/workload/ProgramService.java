@@ -6,10 +6,11 @@ import dev.untaint.core.shard.HandlerInfo;
 import dev.untaint.core.shard.Invocation;
 import dev.untaint.core.shard.ServiceCode;
 import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
-public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedProcess process) implements ServiceCode {
+public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedProcess process, Set<ServiceOperation> operations) implements ServiceCode {
     @Override
     public HandlerInfo findHandler(String name) {
         return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true);
@@ -22,7 +23,7 @@ public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedPr
 
     @Override
     public boolean hasOperation(String name) {
-        return true;
+ return operations.contains(ServiceOperation.valueOf(name));
     }
 
     @Override
