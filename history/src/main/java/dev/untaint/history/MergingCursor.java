@@ -5,15 +5,19 @@ import java.util.List;
 /** Merges one index of consecutive runs. Postings of equal keys keep the order of the runs. */
 final class MergingCursor implements PostingCursor {
     private final BlockCursor[] cursors;
+    private final long[] nextKeys;
     private int cursorCount;
-    private int current = -1;
+    private long key;
+    private long posting;
 
     private MergingCursor(List<IndexSection> sections) {
         cursors = new BlockCursor[sections.size()];
+        nextKeys = new long[sections.size()];
         for (IndexSection section : sections) {
             BlockCursor cursor = new BlockCursor();
             cursor.reset(section, 0);
             if (cursor.next()) {
+                nextKeys[cursorCount] = cursor.getKey();
                 cursors[cursorCount++] = cursor;
             }
         }
@@ -32,31 +36,37 @@ final class MergingCursor implements PostingCursor {
 
     @Override
     public boolean next() {
-        if (current >= 0) {
-            long previousKey = getKey();
-            if (!cursors[current].next()) {
-                cursorCount--;
-                System.arraycopy(cursors, current + 1, cursors, current, cursorCount - current);
-            } else if (getKey() == previousKey) {
-                return true;
-            }
+        if (cursorCount == 0) {
+            return false;
         }
-        current = cursorCount == 0 ? -1 : 0;
+        // The comparisons are unpredictable, so they use a flat array, in which they can become conditional moves.
+        int smallest = 0;
+        long smallestKey = nextKeys[0];
         for (int index = 1; index < cursorCount; index++) {
-            if (cursors[index].getKey() < getKey()) {
-                current = index;
-            }
+            long candidate = nextKeys[index];
+            smallest = candidate < smallestKey ? index : smallest;
+            smallestKey = Math.min(candidate, smallestKey);
         }
-        return current >= 0;
+        BlockCursor cursor = cursors[smallest];
+        key = smallestKey;
+        posting = cursor.getPosting();
+        if (cursor.next()) {
+            nextKeys[smallest] = cursor.getKey();
+        } else {
+            cursorCount--;
+            System.arraycopy(cursors, smallest + 1, cursors, smallest, cursorCount - smallest);
+            System.arraycopy(nextKeys, smallest + 1, nextKeys, smallest, cursorCount - smallest);
+        }
+        return true;
     }
 
     @Override
     public long getKey() {
-        return cursors[current].getKey();
+        return key;
     }
 
     @Override
     public long getPosting() {
-        return cursors[current].getPosting();
+        return posting;
     }
 }

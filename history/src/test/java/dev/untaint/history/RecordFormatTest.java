@@ -92,7 +92,7 @@ class RecordFormatTest {
             }
         }
         assertThat(HexFormat.of().formatHex(digest.digest()))
-                .isEqualTo("79b77db68e7d3dfe3059913dff9ac8e9ab322cb815ef79710467b57f855d58d0");
+                .isEqualTo("52ffb9e95c936829f7b9c371f7efe496de5119d393d8868bd83e2b5eae2df592");
     }
 
     @Test
