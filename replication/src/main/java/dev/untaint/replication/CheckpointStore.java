@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -28,11 +29,15 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointStore {
     private static final String MANIFEST_NAME = "manifest";
     private static final String STATE_NAME = "state";
+    private static final long LOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private final Path directory;
     private final Path stagingDirectory;
     private final List<Path> leasedDirectories = new ArrayList<>();
     private volatile CheckpointManifest newest = CheckpointManifest.EMPTY;
+    private volatile @Nullable LogHold logHold;
+
+    private record LogHold(long index, long startNanos) {}
 
     /** Keeps a checkpoint from being deleted. */
     final class Lease implements AutoCloseable {
@@ -82,6 +87,20 @@ final class CheckpointStore {
             leasedDirectories.add(getDirectory(newest));
             return new Lease(newest);
         }
+    }
+
+    /**
+     * Keeps the log after a checkpoint that is being sent, for 60 s, so that the receiver can continue from it. A
+     * longer transfer is followed by another, which copies only the files added meanwhile.
+     */
+    void holdLogAfter(TermIndex checkpointEntry) {
+        logHold = new LogHold(checkpointEntry.getIndex(), System.nanoTime());
+    }
+
+    /** Returns the first index that must not be purged, or {@link Long#MAX_VALUE}. */
+    long getHeldIndex() {
+        LogHold hold = logHold;
+        return hold != null && System.nanoTime() - hold.startNanos() < LOG_HOLD_NANOS ? hold.index() : Long.MAX_VALUE;
     }
 
     /** Reads the newest manifest, and checks the sizes of its files. The state machine checks their content. */

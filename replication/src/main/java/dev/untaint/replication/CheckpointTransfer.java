@@ -38,6 +38,7 @@ final class CheckpointTransfer {
     /** Calls {@code corruptionListener} and throws if a file on this replica's disk does not match its digest. */
     void sendCheckpoint(PeerConnection connection, Consumer<String> corruptionListener) throws IOException {
         try (CheckpointStore.Lease lease = store.leaseNewest()) {
+            store.holdLogAfter(lease.getManifest().lastEntry());
             connection.beginReply();
             connection.writeBytes(lease.getManifest().encode());
             connection.getOutput().flush();

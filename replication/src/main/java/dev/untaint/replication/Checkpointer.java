@@ -116,6 +116,6 @@ final class Checkpointer {
             firstRetainedIndex = Math.max(firstRetainedIndex, recentIndexes.removeFirst());
         }
         // Ratis logs a failed purge, and the next one covers the same segments.
-        var _ = division.get().getRaftLog().purge(firstRetainedIndex - 1);
+        var _ = division.get().getRaftLog().purge(Math.min(firstRetainedIndex, store.getHeldIndex()) - 1);
     }
 }

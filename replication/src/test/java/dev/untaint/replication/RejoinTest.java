@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -190,6 +191,34 @@ class RejoinTest {
         group.commitCommands(3);
         leader.setIsolated(false);
         group.assertConverges();
+    }
+
+    @Test
+    void slowInstallationOfACheckpointNeedsNoSecondTransfer() throws IOException {
+        TestReplica follower = group.getOthers(group.awaitLeader()).getFirst();
+        follower.stop();
+        commitPastLogRetention(group.awaitLeader());
+        int installationCall = follower.getFactoryCallCount() + 2;
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        follower.setFactoryListener(() -> {
+            if (follower.getFactoryCallCount() == installationCall) {
+                release.join();
+            }
+        });
+        group.start(follower);
+        try {
+            TestGroup.waitUntil("the installation", () -> follower.getFactoryCallCount() == installationCall);
+            for (int i = 0; i < 20; i++) {
+                group.commitCommands(1);
+                group.getOthers(follower)
+                        .forEach(replica -> replica.getLog().createCheckpoint().join());
+            }
+        } finally {
+            release.complete(null);
+        }
+
+        group.assertConverges();
+        assertThat(follower.getFactoryCallCount()).isEqualTo(installationCall);
     }
 
     @Test

@@ -31,6 +31,7 @@ final class TestReplica {
     private volatile InetSocketAddress address = findFreeAddress();
     private volatile boolean isIsolated;
     private volatile boolean shouldFailFactory;
+    private volatile Runnable factoryListener = () -> {};
     private volatile long freeBytes = Long.MAX_VALUE;
     private volatile @Nullable RecordingMachine machine;
     private volatile @Nullable RaftReplica log;
@@ -133,6 +134,10 @@ final class TestReplica {
         shouldFailFactory = shouldFail;
     }
 
+    void setFactoryListener(Runnable factoryListener) {
+        this.factoryListener = factoryListener;
+    }
+
     void wipeDisk() throws IOException {
         DurableFiles.recreateDirectory(directory);
     }
@@ -176,6 +181,7 @@ final class TestReplica {
 
     private RecordingMachine createMachine(Path working, @Nullable Path checkpoint) throws IOException {
         factoryCallCount.incrementAndGet();
+        factoryListener.run();
         if (shouldFailFactory) {
             throw new IOException("injected factory failure");
         }
