@@ -52,11 +52,12 @@ B, B rolled back and A cut off, B and C see exactly what they would see after a 
 vote floor, a floor from one peer, and ignoring the peers' terms.
 
 A throwaway driver ran three processes at 2,000 commands/s under random kills, pauses, wipes and rollbacks, and compared
-a running hash after every entry. No history diverged. The machine was shared, with a load average of up to 60:
+a running hash after every entry. No history diverged. The machine was shared, with a load average of up to 70:
 
 - After a kill of all three, with or without one wiped disk, the first commit came after 2.4-6.7 s, and once after
   15 s. That includes the JVM start and the replay. A fresh group on a quieter machine takes 1.6-1.9 s.
-- While a follower was killed, paused or rejoining, the slowest commit took 20-130 ms.
+- While a follower was killed, paused or rejoining, the slowest commit took 20-130 ms, and 120-380 ms in later runs at a
+  load average of about 130.
 - On a 200 MB tmpfs that was filled five times, commits resumed 0.3-1.3 s after the space was freed.
 
 The driver found one livelock. With a small checkpoint threshold, the leader purged its log faster than a follower could

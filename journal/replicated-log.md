@@ -57,9 +57,9 @@ therefore takes as much CPU as the disk allows. `minEntryInterval` trades it for
 
 - An entry holds at most 1 MiB, and a larger command is split. Ratis allocates a direct write buffer as large as its
   largest entry, which would otherwise be 40 MiB per replica. Up to 8 full entries are in flight.
-- The election timeout is 420-520 ms. Ratis checks once per timeout, so detection takes one to two of them. In 17 kills
+- The election timeout is 420-520 ms. Ratis checks once per timeout, so detection takes one to two of them. In 15 kills
   and pauses of a leader process the next commit came after 0.66-1.27 s, and after more than 1.2 s twice: with all three
-  JVMs on 2 cores, and at a load average of about 60.
+  JVMs on 2 cores, and at a load average of about 60. At a load average of about 130, 11 more took 0.7-2.0 s.
 - A follower that waits for fsync sends a progress byte every 100 ms, so a slow disk does not depose the leader.
 - The preferred leader only has a shorter first timeout. Ratis priorities would move leadership back under load, and
   make an election wait for an absent peer of higher priority.
