@@ -22,3 +22,9 @@ black-box checker are the evidence that they hold.
 
 The first idea for key growth, a virtual partition per stream with several per process, was dropped: the public history
 promises one position order and one activation per shard.
+
+## Rounds that never converge
+
+The first version fenced after at most 12 staging rounds, and started counting again after each abort. The simulator,
+with 1,800 shards and one crash or pause a second, did not commit in 40 s: every round waited about 2 s for the lease of
+a shard that had just died. The bound is now 8 s of rounds in all, and an abort does not reset it.

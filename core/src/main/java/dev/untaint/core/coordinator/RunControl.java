@@ -30,7 +30,12 @@ final class RunControl {
     /** Rounds that have stopped getting shorter are accepted up to this length. */
     private static final long ACCEPTABLE_ROUND_MILLIS = 250;
 
-    private static final int MAX_STAGE_ROUNDS = 12;
+    /**
+     * Rounds never get short while shards keep failing, since each waits for a lease. Once the rounds after the first
+     * have taken this long, the fence waits for such shards instead.
+     */
+    private static final long MAX_CONVERGENCE_MILLIS = 8_000;
+
     private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 500;
 
     /** Longer than a group takes to close a stuck shard and to outwait its lease, so a repair cannot starve. */
@@ -44,7 +49,7 @@ final class RunControl {
     private long round = 1;
     private long roundStartMillis;
     private long previousRoundMillis = Long.MAX_VALUE;
-    private int stageRoundCount;
+    private long convergenceMillis;
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
     private @Nullable TraceCounts completeCounts;
     private List<String> lastAbortCauses = List.of();
@@ -94,7 +99,6 @@ final class RunControl {
         if (attempt != null && elapsedMillis > attemptTimeoutMillis) {
             lastAbortCauses = describeWaits();
             attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
-            stageRoundCount = 0;
             startRound(RunPhase.STAGE, null, nowMillis);
             return;
         }
@@ -105,9 +109,10 @@ final class RunControl {
         if (phase == RunPhase.FENCE) {
             phase = RunPhase.PREPARE;
         } else if (phase == RunPhase.STAGE) {
+            convergenceMillis += previousRoundMillis == Long.MAX_VALUE ? 0 : elapsedMillis;
             boolean converged = elapsedMillis <= SHORT_ROUND_MILLIS
                     || (elapsedMillis >= previousRoundMillis && elapsedMillis <= ACCEPTABLE_ROUND_MILLIS)
-                    || ++stageRoundCount >= MAX_STAGE_ROUNDS;
+                    || convergenceMillis >= MAX_CONVERGENCE_MILLIS;
             previousRoundMillis = elapsedMillis;
             startRound(converged ? RunPhase.FENCE : RunPhase.STAGE, converged ? createStamp.get() : null, nowMillis);
         } else if (applying || elapsedMillis >= PLAN_REFRESH_MILLIS) {
