@@ -42,7 +42,9 @@ final class HistoryBenchmark {
         this.history = history;
         requestIds = input.requestIds.toLongArray();
         fieldTerms = input.fieldTerms.toLongArray();
-        fromOffsets = LongStream.of(requestIds).map(id -> history.findFirstOffset(Ids.getTimeMillis(id))).toArray();
+        fromOffsets = LongStream.of(requestIds)
+                .map(id -> history.findFirstOffset(Ids.getTimeMillis(id)))
+                .toArray();
     }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -55,7 +57,8 @@ final class HistoryBenchmark {
             history.captureCheckpoint().writeTo(checkpoint);
             printResult("bytes per step", history.getDiskBytes(), stepCount);
             printResult("frame bytes per step", history.getEndOffset(), stepCount);
-            printResult("index runs", history.getVersion().getFiles(IndexRun.class).size(), 1);
+            printResult(
+                    "index runs", history.getVersion().getFiles(IndexRun.class).size(), 1);
             new HistoryBenchmark(input, history).measureLookups();
         }
         evictFiles(checkpoint);
@@ -138,7 +141,10 @@ final class HistoryBenchmark {
         Pass first = runPass(index, terms);
         LongSupplier pass = () -> runPass(index, terms).cpuNanos;
         long bestNanos = LongStream.generate(pass).limit(4).min().orElseThrow();
-        long parallelNanos = IntStream.range(0, THREAD_COUNT).parallel().mapToLong(_ -> pass.getAsLong()).sum();
+        long parallelNanos = IntStream.range(0, THREAD_COUNT)
+                .parallel()
+                .mapToLong(_ -> pass.getAsLong())
+                .sum();
         System.out.printf(
                 Locale.ROOT,
                 "%-24s %.2f records; ns per lookup: first pass %d, best of 4 more %d, on %d threads %d%n",
@@ -159,9 +165,11 @@ final class HistoryBenchmark {
         for (int sample = 0; sample < fromOffsets.length; sample++) {
             offsets.clear();
             long term = terms.applyAsLong(sample);
-            reader.findOffsets(index, term, writesOnly, fromOffsets[sample], Long.MAX_VALUE, MAX_RECORDS_PER_LOOKUP, offsets);
+            reader.findOffsets(
+                    index, term, writesOnly, fromOffsets[sample], Long.MAX_VALUE, MAX_RECORDS_PER_LOOKUP, offsets);
             for (int element = 0; element < offsets.size(); element++) {
-                OpCursor op = Objects.requireNonNull(reader.read(offsets.getLong(element))).rewindOps();
+                OpCursor op = Objects.requireNonNull(reader.read(offsets.getLong(element)))
+                        .rewindOps();
                 boolean more = op.next();
                 recordCount += more ? 1 : 0;
                 while (more) {

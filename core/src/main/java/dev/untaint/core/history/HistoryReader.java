@@ -24,8 +24,7 @@ public interface HistoryReader {
             LongArrayList offsets);
 
     /** Returns the record at an offset from a lookup, valid until the next read, or null if it has expired since. */
-    @Nullable
-    RecordView read(long offset);
+    @Nullable RecordView read(long offset);
 
     /** Returns the stream of the last record read. */
     int getShardId();

@@ -111,7 +111,8 @@ public final class MemoryHistory implements HistoryWriter {
         if (baseCursor != null || afterPosition < base.getAppliedPosition()) {
             BasePageBuilder basePage = new BasePageBuilder(maxBytes);
             byte[] firstKey = baseCursor == null ? new byte[0] : baseCursor;
-            base.scan(new byte[0], (key, value) -> Arrays.compareUnsigned(key, firstKey) < 0 || basePage.add(key, value));
+            base.scan(
+                    new byte[0], (key, value) -> Arrays.compareUnsigned(key, firstKey) < 0 || basePage.add(key, value));
             return basePage.build(base.getAppliedPosition());
         }
         RecordPageBuilder page = new RecordPageBuilder(maxBytes);

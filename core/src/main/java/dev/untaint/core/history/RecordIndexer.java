@@ -100,7 +100,8 @@ public final class RecordIndexer {
 
     private long getServiceHash(int shardId) {
         if (serviceHashes[shardId] == 0) {
-            serviceHashes[shardId] = Terms.hashService(topology.get().getShard(shardId).service());
+            serviceHashes[shardId] =
+                    Terms.hashService(topology.get().getShard(shardId).service());
         }
         return serviceHashes[shardId];
     }
