@@ -53,6 +53,7 @@ final class MappedFile implements AutoCloseable {
     }
 
     /** Verifies the footer only, and throws {@link IOException} if it is invalid. */
+    @SuppressWarnings("MustBeClosedChecker") // The returned file owns the arena.
     static MappedFile open(Path path, Consumer<CorruptHistoryException> corruptionListener) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {

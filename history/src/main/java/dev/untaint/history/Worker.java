@@ -26,11 +26,7 @@ final class Worker implements AutoCloseable {
 
     Worker(String name, Task task) {
         this.task = task;
-        this.thread = Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .priority(Thread.MIN_PRIORITY)
-                .unstarted(this::runLoop);
+        this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::runLoop);
     }
 
     void start() {

@@ -37,7 +37,7 @@ public interface HistoryReader {
         return view == null ? null : new StoredRecord(offset, getShardId(), getPosition(), view.decode());
     }
 
-    /** Visits all offsets of a term in bounded memory, until {@code visitor}, which may use this reader, returns false. */
+    /** Visits the offsets of a term in bounded memory, until {@code visitor} returns false. It may use this reader. */
     default void visitOffsets(
             Index index, long term, boolean writesOnly, long fromOffset, long toOffset, LongPredicate visitor) {
         int maxPageSize = 1 << 16;

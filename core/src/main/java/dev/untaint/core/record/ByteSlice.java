@@ -55,6 +55,7 @@ public final class ByteSlice {
         return new String(bytes, offset, length, StandardCharsets.UTF_8);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     void read(ByteReader reader) {
         length = reader.skipBytes();
         offset = reader.getPosition() - length;

@@ -69,7 +69,8 @@ public sealed interface StreamRecord {
      * @param changedFieldTotal the fields that this repair has changed on this shard, including this record's
      */
     @Tag(7)
-    record Compensated(int epoch, String key, List<FieldChange> changes, long changedFieldTotal) implements RepairRecord {}
+    record Compensated(int epoch, String key, List<FieldChange> changes, long changedFieldTotal)
+            implements RepairRecord {}
 
     /** The final status of a member's effect, which also leaves the outbox. */
     @Tag(8)
