@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final byte[] EMPTY_BODY = new byte[0];
+    private static final int BODY_TIMEOUT_DIVISOR = 10;
 
     private final HttpServer server;
     private final Channel channel;
@@ -59,14 +60,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 beginRequest(head);
             }
             Exchange exchange = receiving;
-            if (exchange != null
-                    && message instanceof HttpObject part
-                    && part.decoderResult().isFailure()) {
-                exchange.closeAfterResponse();
-                exchange.reject(
-                        ErrorCode.INVALID_REQUEST,
-                        "malformed HTTP request: "
-                                + part.decoderResult().cause().getMessage());
+            if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
+                closeAsMalformed(part.decoderResult().cause());
             } else if (exchange != null && message instanceof HttpContent content) {
                 exchange.receive(content);
             }
@@ -99,7 +94,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void tick(int elapsedMillis) {
         boolean waitsForHandler = !exchanges.isEmpty() && exchanges.peek() != receiving;
         idleMillis = waitsForHandler ? 0 : idleMillis + elapsedMillis;
-        if (idleMillis > server.getLimits().idleTimeoutMillis()) {
+        // A stalled body holds a part of the memory that all clients share, so it gets less time.
+        int timeoutMillis = server.getLimits().idleTimeoutMillis() / (receiving == null ? 1 : BODY_TIMEOUT_DIVISOR);
+        if (idleMillis > timeoutMillis) {
             channel.close();
         }
     }
@@ -128,6 +125,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             exchange.rejectAsTooLarge();
         } else if (expectsContinue && exchanges.size() == 1) {
             channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    /** The decoder reads nothing after a failure, so the connection closes once its last request is answered. */
+    private void closeAsMalformed(Throwable cause) {
+        Exchange last = exchanges.peekLast();
+        if (last == null) {
+            close();
+            return;
+        }
+        last.closeAfterResponse();
+        if (last.equals(receiving)) {
+            last.reject(ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + cause.getMessage());
         }
     }
 

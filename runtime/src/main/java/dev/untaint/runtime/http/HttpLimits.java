@@ -7,7 +7,7 @@ package dev.untaint.runtime.http;
  * @param maxBodyBytes a larger body gets 400
  * @param maxTotalBodyBytes a request gets 429 if the bodies of all unanswered requests would exceed this
  * @param maxConnections a further connection gets 429, and is closed
- * @param idleTimeoutMillis a connection that has waited this long for its client is closed
+ * @param idleTimeoutMillis a connection is closed after this long without input, or a tenth of it within a body
  */
 public record HttpLimits(
         int maxRequestLineBytes, int maxBodyBytes, long maxTotalBodyBytes, int maxConnections, int idleTimeoutMillis) {

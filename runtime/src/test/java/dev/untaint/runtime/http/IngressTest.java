@@ -60,8 +60,10 @@ class IngressTest implements IngressBackend {
 
     @Test
     void decodesRequestAndSetsResponseHeaders() throws IOException {
-        String headers = "Untaint-Principal: zo\u00eb\r\n"
-                + "traceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r\n";
+        String headers = """
+                Untaint-Principal: zo\u00eb\r
+                traceparent: 00-000000000000000a000000000000000b-00f067aa0ba902b7-01\r
+                """;
 
         String response = exchange(formatPost("/v1/s/a%2Fb+%C3%A9/echo?ignored", headers, "[1]"));
 
@@ -157,12 +159,32 @@ class IngressTest implements IngressBackend {
     }
 
     @Test
+    void freesTheMemoryOfAStalledBody() throws IOException {
+        server.close();
+        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 8, 20_000));
+        String request = formatPost("/v1/s/k/echo", "", "1".repeat(MAX_BODY_BYTES));
+        try (Socket stalled = connect()) {
+            write(stalled, request.substring(0, request.length() - 1));
+            assertThat(stalled.getInputStream().read()).isEqualTo(-1);
+        }
+
+        assertThat(exchange(request)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void closesAfterAMalformedChunk() throws IOException {
+        try (Socket socket = connect()) {
+            write(socket, "POST /v1/s/k/echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n");
+            assertThat(readResponse(socket)).contains("400", "malformed HTTP request");
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
     void honoursExpectContinueAndConnectionClose() throws IOException {
         try (Socket socket = connect()) {
-            write(
-                    socket,
-                    "POST /v1/s/k/echo HTTP/1.1\r\nExpect: 100-continue\r\n"
-                            + "Connection: close\r\nContent-Length: 1\r\n\r\n");
+            String request = formatPost("/v1/s/k/echo", "Expect: 100-continue\r\nConnection: close\r\n", "7");
+            write(socket, request.substring(0, request.length() - 1));
             assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
             write(socket, "7");
             assertThat(readResponse(socket)).contains("connection: close").endsWith("7");
