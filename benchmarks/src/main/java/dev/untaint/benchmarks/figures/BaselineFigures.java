@@ -6,7 +6,7 @@ import dev.untaint.benchmarks.load.SampleLog;
 /**
  * The always-on figures, on the live mix before the repair.
  *
- * @param achievedRate the successful responses per second
+ * @param achievedRate the requests per second that were due and succeeded within the measured window
  * @param callsPerUserRequest as the shards counted them, with child requests
  */
 public record BaselineFigures(
@@ -35,7 +35,9 @@ public record BaselineFigures(
             SampleLog samples, Interval window, Usage windowUsage, long phaseCallCount, long phaseLogBytes) {
         Latencies latencies = Latencies.measure(samples, window);
         long achievedCount = samples.stream()
-                .filter(sample -> sample.isSuccessful() && window.contains(sample.getCompletionNanos()))
+                .filter(sample -> sample.isSuccessful()
+                        && window.contains(sample.intendedNanos())
+                        && window.contains(sample.getCompletionNanos()))
                 .count();
         double serviceMicros = windowUsage.serviceCpuNanos() / 1e3 / windowUsage.calls();
         double logMicros = windowUsage.logCpuNanos() / 1e3 / windowUsage.calls();

@@ -6,6 +6,7 @@ import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.examples.tamberlo.Audit;
 import dev.untaint.examples.tamberlo.Pricing;
 import dev.untaint.oracle.JsonValues;
@@ -20,13 +21,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * Verifies the first repair of an idle cluster with the oracle: the exported history, the clients' acknowledgements,
@@ -34,6 +36,9 @@ import java.util.stream.IntStream;
  */
 public final class RepairVerifier {
     private static final int EPOCH = 1;
+
+    /** Each export scans the whole history of its group, so more of them gain little. */
+    private static final int MAX_EXPORTS_PER_GROUP = 6;
 
     private final ClusterFile cluster;
     private final AdminClient admin;
@@ -55,9 +60,7 @@ public final class RepairVerifier {
             throws InterruptedException {
         progress.accept("Verifying: exporting the history");
         var oracle = new Oracle(List.of(closure.toRepair(Workload.ATTACKER)), RepairVerifier::evaluateOperation);
-        runInParallel(
-                IntStream.range(0, cluster.getLogGroupCount()).boxed().toList(),
-                group -> oracle.readHistory(admin.openList("/v1/history?group=" + group)));
+        runInParallel(splitHistoryExport(), path -> oracle.readHistory(admin.openList(path)));
 
         progress.accept("Verifying: replaying it without the closure");
         Verification verification = oracle.replay();
@@ -88,6 +91,27 @@ public final class RepairVerifier {
                 changeCounts,
                 countEffects(repairPath));
         return new Outcome(findings, violations);
+    }
+
+    /** Returns paths that together export every shard once. One export keeps one core busy on each side. */
+    private List<String> splitHistoryExport() {
+        int partCount = Math.clamp(
+                Runtime.getRuntime().availableProcessors() / (2 * cluster.getLogGroupCount()),
+                1,
+                MAX_EXPORTS_PER_GROUP);
+        var paths = new ArrayList<String>();
+        cluster.toTopology().getShards().stream()
+                .collect(Collectors.groupingBy(ShardInfo::group))
+                .forEach((group, shards) -> {
+                    for (int part = 0; part < Math.min(partCount, shards.size()); part++) {
+                        var shardIds = new StringJoiner(",");
+                        for (int index = part; index < shards.size(); index += partCount) {
+                            shardIds.add(Integer.toString(shards.get(index).id()));
+                        }
+                        paths.add("/v1/history?group=" + group + "&shard_ids=" + shardIds);
+                    }
+                });
+        return paths;
     }
 
     private Map<String, Long> checkChanges(Verification verification, String repairPath) throws InterruptedException {

@@ -52,7 +52,7 @@ class FiguresTest {
                 samples, createInterval(1_000, 3_000), new Usage(2_000, 100_000_000, 20_000_000), 3_000, 150_000);
 
         assertThat(figures.offeredRate()).isEqualTo(150);
-        assertThat(figures.achievedRate()).isEqualTo(125);
+        assertThat(figures.achievedRate()).isEqualTo(100);
         assertThat(figures.commandP99Millis()).isEqualTo(2);
         assertThat(figures.cpuMicrosPerCall()).isEqualTo(60);
         assertThat(figures.logBytesPerCall()).isEqualTo(50);

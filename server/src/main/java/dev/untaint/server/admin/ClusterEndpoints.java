@@ -7,17 +7,21 @@ import dev.untaint.core.history.History;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls about the whole cluster: its status and its history. */
 final class ClusterEndpoints {
@@ -61,7 +65,7 @@ final class ClusterEndpoints {
         routes.post(
                 "/v1/checkpoints",
                 routing.byGroup(CHECKPOINT_TIMEOUT, this::createCheckpoint, this::createCheckpoints));
-        routes.get("/v1/history", routing.asGroupList(_ -> prepareHistory()));
+        routes.get("/v1/history", routing.asGroupList(this::prepareHistory));
         routes.get(
                 "/v1/counters",
                 context -> Json.respond(
@@ -153,16 +157,31 @@ final class ClusterEndpoints {
         Json.respond(context, Map.of());
     }
 
-    private Routing.ListWriter prepareHistory() {
+    /** The parameter {@code shard_ids} limits the export to those shards, so that clients can export in parallel. */
+    private Routing.ListWriter prepareHistory(Context context) {
+        IntPredicate isSelected = parseShardIds(context.queryParam("shard_ids"));
         History history = local.readGroup(LogGroup::getHistory);
         long endOffset = history.getEndOffset();
         return json -> {
             HistoryJson lines =
                     new HistoryJson(json, replicas.getContext().topology().get());
             history.scan(history.getStartOffset(), endOffset, stored -> {
-                lines.writeRecord(stored);
+                if (isSelected.test(stored.shardId())) {
+                    lines.writeRecord(stored);
+                }
                 return true;
             });
         };
+    }
+
+    private static IntPredicate parseShardIds(@Nullable String text) {
+        if (text == null) {
+            return _ -> true;
+        }
+        try {
+            return IntOpenHashSet.toSet(Arrays.stream(text.split(",", -1)).mapToInt(Integer::parseInt))::contains;
+        } catch (NumberFormatException e) {
+            throw ApiException.createInvalid("shard_ids must be comma-separated integers, but is " + text);
+        }
     }
 }
