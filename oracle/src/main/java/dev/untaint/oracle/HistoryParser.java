@@ -23,11 +23,13 @@ final class HistoryParser {
     }
 
     private static void addLine(JsonNode line, Oracle oracle) {
-        ShardId shard = new ShardId(getString(line, "service"), line.required("shard").intValue());
+        ShardId shard =
+                new ShardId(getString(line, "service"), line.required("shard").intValue());
         long position = getLong(line, "position");
         switch (getString(line, "type")) {
             case "step" -> oracle.addStep(parseStep(line, shard, position));
-            case "activation" -> oracle.addActivation(shard, position, line.required("epoch").intValue());
+            case "activation" ->
+                oracle.addActivation(shard, position, line.required("epoch").intValue());
             default -> throw new IllegalArgumentException("history line has an unknown type: " + line);
         }
     }
@@ -54,7 +56,10 @@ final class HistoryParser {
             case "get" -> new Op.Get(getString(op, "field"), getLong(op, "version"));
             case "get_all" -> new Op.GetAll();
             case "at_least" ->
-                new Op.AtLeast(getString(op, "field"), getLong(op, "value"), op.required("result").booleanValue());
+                new Op.AtLeast(
+                        getString(op, "field"),
+                        getLong(op, "value"),
+                        op.required("result").booleanValue());
             case "set" -> new Op.Set(getString(op, "field"), JsonValues.parse(op.required("value")));
             case "delete" -> new Op.Set(getString(op, "field"), Value.ABSENT);
             case "add" -> new Op.Add(getString(op, "field"), getLong(op, "delta"));

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param isOpaque whether a service-defined operation was left out or ran on another value, so that every observation
  *     counts as different
  */
-record Hull(boolean mayBeAbsent, long minimum, long maximum, @Nullable Value bytes, boolean isVariable, boolean isOpaque) {
+record Hull(
+        boolean mayBeAbsent,
+        long minimum,
+        long maximum,
+        @Nullable Value bytes,
+        boolean isVariable,
+        boolean isOpaque) {
     static final Hull ABSENT = new Hull(true, Long.MAX_VALUE, Long.MIN_VALUE, null, false, false);
     static final Hull OPAQUE = new Hull(true, Long.MIN_VALUE, Long.MAX_VALUE, null, true, true);
 

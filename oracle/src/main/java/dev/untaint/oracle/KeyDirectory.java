@@ -21,8 +21,7 @@ final class KeyDirectory {
                 .computeIfAbsent(key, _ -> new Location(shard, shard.addKey(key)));
     }
 
-    @Nullable
-    Location find(String service, String key) {
+    @Nullable Location find(String service, String key) {
         Map<String, Location> keys = keysByService.get(service);
         return keys == null ? null : keys.get(key);
     }

@@ -28,7 +28,8 @@ final class Members {
     Members(List<Repair> repairs, Violations violations) {
         this.repairs = repairs;
         this.violations = violations;
-        int capacity = repairs.stream().mapToInt(repair -> repair.members().length).sum();
+        int capacity =
+                repairs.stream().mapToInt(repair -> repair.members().length).sum();
         indexes = new Long2IntOpenHashMap(capacity);
         indexes.defaultReturnValue(NONE);
         requestIds = new long[capacity];

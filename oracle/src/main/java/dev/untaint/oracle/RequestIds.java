@@ -10,7 +10,8 @@ public final class RequestIds {
 
     private static final int TEXT_LENGTH = 17;
     private static final int TIME_SHIFT = 23;
-    private static final long ORIGIN_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+    private static final long ORIGIN_MILLIS =
+            Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
 
     private RequestIds() {}
 

@@ -202,8 +202,7 @@ final class ShardHistory {
     }
 
     /** Returns the value after {@code op} ran on {@code current}, or null if it is an add that does not apply. */
-    @Nullable
-    Value execute(int op, Value current, OperationEvaluator evaluator) {
+    @Nullable Value execute(int op, Value current, OperationEvaluator evaluator) {
         long argument = getArgument(op);
         return switch (getKind(op)) {
             case SET_INTEGER -> Value.of(argument);

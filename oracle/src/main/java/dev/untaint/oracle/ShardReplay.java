@@ -44,8 +44,7 @@ final class ShardReplay {
     }
 
     /** Returns the expected changes of a repair, indexed by field. */
-    @Nullable
-    Change[] getChanges(int epoch) {
+    @Nullable Change[] getChanges(int epoch) {
         return changesByRepair[epoch - 1];
     }
 
@@ -102,14 +101,13 @@ final class ShardReplay {
         private void checkRecordedObservation(int op) {
             Value value = values[epoch];
             long argument = shard.getArgument(op);
-            boolean isConsistent =
-                    switch (shard.getKind(op)) {
-                        case GET -> isPossibleVersion(argument, shard.getPosition(shard.getStep(op)));
-                        case AT_LEAST_TRUE -> Arithmetic.isAtLeast(value, argument);
-                        case AT_LEAST_FALSE -> !Arithmetic.isAtLeast(value, argument);
-                        case ADD -> Arithmetic.computeSum(value, argument) != null;
-                        case GET_ALL, SET_INTEGER, SET_OTHER, APPLY -> true;
-                    };
+            boolean isConsistent = switch (shard.getKind(op)) {
+                case GET -> isPossibleVersion(argument, shard.getPosition(shard.getStep(op)));
+                case AT_LEAST_TRUE -> Arithmetic.isAtLeast(value, argument);
+                case AT_LEAST_FALSE -> !Arithmetic.isAtLeast(value, argument);
+                case ADD -> Arithmetic.computeSum(value, argument) != null;
+                case GET_ALL, SET_INTEGER, SET_OTHER, APPLY -> true;
+            };
             if (!isConsistent) {
                 String state = value + ", last written at position " + lastWritePosition;
                 violations.add(Check.HISTORY, describeOp(op) + " contradicts the value " + state);
@@ -174,7 +172,8 @@ final class ShardReplay {
             if (kind == OpKind.APPLY
                     && epoch < removalEpoch
                     && !values[epoch].equals(shard.getApplication(op).result())) {
-                String recorded = " recorded the result " + shard.getApplication(op).result();
+                String recorded =
+                        " recorded the result " + shard.getApplication(op).result();
                 violations.add(Check.HISTORY, describeOp(op) + recorded + ", expected " + values[epoch]);
             }
         }

@@ -45,9 +45,11 @@ public final class Verification {
                 .map(shard -> new ShardReplay(shard, members, evaluator, violations))
                 .toList();
         replays.forEach(replay -> replaysByShard.put(replay.getHistory().getId(), replay));
-        parallelism.streamIndexes(replays.size()).forEach(index -> parallelism
-                .streamIndexes(shards.get(index).getFieldCount())
-                .forEach(replays.get(index)::foldField));
+        parallelism
+                .streamIndexes(replays.size())
+                .forEach(index -> parallelism
+                        .streamIndexes(shards.get(index).getFieldCount())
+                        .forEach(replays.get(index)::foldField));
         for (int epoch = 1; epoch <= members.getRepairCount(); epoch++) {
             int taintDepth = new Justification(epoch, members, evaluator, parallelism).check(replays, violations);
             statistics.add(computeStatistics(epoch, taintDepth));

@@ -36,7 +36,8 @@ class ClosureRulesTest {
         assertSecondIsClean(() -> forge(set("a", 99)).addStep(2, "k", get("b")));
         assertSecondIsClean(() -> forge(new Op.Add("a", 5)).addStep(2, "k", new Op.Add("a", 1)));
         assertSecondIsClean(() -> forge(set("a", 10)).addStep(2, "k", get("a"), new Op.GetAll()));
-        assertSecondIsClean(() -> forge(set("a", 99)).addStep(3, "k", set("a", 7)).addStep(2, "k", get("a")));
+        assertSecondIsClean(
+                () -> forge(set("a", 99)).addStep(3, "k", set("a", 7)).addStep(2, "k", get("a")));
         assertSecondIsClean(() -> forge(set("a", 99)).addStep(2, "k", set("a", 7), get("a")));
     }
 
@@ -69,8 +70,9 @@ class ClosureRulesTest {
 
     @Test
     void readerOfCancellingWritesMayOrMayNotJoin() {
-        Supplier<Evidence> history = () ->
-                forge(new Op.Add("a", 5)).addForgedStep(1, "k", new Op.Add("a", -5)).addStep(2, "k", get("a"));
+        Supplier<Evidence> history = () -> forge(new Op.Add("a", 5))
+                .addForgedStep(1, "k", new Op.Add("a", -5))
+                .addStep(2, "k", get("a"));
         assertThat(history.get().addRepair(1).findFailedChecks()).isEmpty();
         assertThat(history.get().addRepair(1, 2).findFailedChecks()).isEmpty();
     }
@@ -99,7 +101,10 @@ class ClosureRulesTest {
 
     @Test
     void omittedOrWronglyMarkedRequestFailsRuleOne() {
-        assertThat(forge(set("a", 1)).addForgedStep(2, "x", get("b")).addRepair(1).findFailedChecks())
+        assertThat(forge(set("a", 1))
+                        .addForgedStep(2, "x", get("b"))
+                        .addRepair(1)
+                        .findFailedChecks())
                 .containsExactly(Check.MARKED);
         assertThat(forge(set("a", 1)).addStep(2, "k", get("a")).addRepair(2, 1).findFailedChecks())
                 .containsExactly(Check.MARKED);
@@ -142,7 +147,8 @@ class ClosureRulesTest {
 
     @Test
     void emptyClosureIsVerified() {
-        Verdict verdict = new Evidence().addStep(1, "k", set("a", 1)).addRepair().replay().finish();
+        Verdict verdict =
+                new Evidence().addStep(1, "k", set("a", 1)).addRepair().replay().finish();
         assertThat(verdict.isVerified()).isTrue();
     }
 

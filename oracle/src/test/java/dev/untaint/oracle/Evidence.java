@@ -36,7 +36,7 @@ final class Evidence {
     }
 
     Evidence addStep(long requestId, String principal, String key, Op... ops) {
-        Step step = new Step(SHARD, records.size() + 1, key, requestId, RequestIds.NONE, principal, "", List.of(ops));
+        Step step = new Step(SHARD, records.size() + 1L, key, requestId, RequestIds.NONE, principal, "", List.of(ops));
         records.add(oracle -> oracle.addStep(step));
         return this;
     }
@@ -44,7 +44,7 @@ final class Evidence {
     /** Adds a repair and its activation; the first of {@code members} is reported as marked. */
     Evidence addRepair(long... members) {
         int epoch = repairs.size() + 1;
-        long position = records.size() + 1;
+        long position = records.size() + 1L;
         Selector selector = Selector.ofPrincipal("forger-" + epoch, Long.MIN_VALUE, Long.MAX_VALUE);
         repairs.add(new Repair(selector, members, members.length == 0 ? members : new long[] {members[0]}));
         records.add(oracle -> oracle.addActivation(SHARD, position, epoch));

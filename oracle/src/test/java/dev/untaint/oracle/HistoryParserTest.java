@@ -28,7 +28,8 @@ class HistoryParserTest {
 
     private static Oracle parseExport(String export) {
         Selector selector = Selector.ofPrincipal("forger", Long.MIN_VALUE, Long.MAX_VALUE);
-        Oracle oracle = new Oracle(List.of(new Repair(selector, new long[] {2, 3}, new long[] {2})), Evidence.KEEP_MAXIMUM);
+        Oracle oracle =
+                new Oracle(List.of(new Repair(selector, new long[] {2, 3}, new long[] {2})), Evidence.KEEP_MAXIMUM);
         oracle.readHistory(new ByteArrayInputStream(export.getBytes(StandardCharsets.UTF_8)));
         return oracle;
     }

@@ -83,7 +83,8 @@ class ReportedStateTest {
 
     @Test
     void observationOfUnrepairedValueFails() {
-        assertThat(evidence.addStep(4, "k", new Op.AtLeast("balance", 100, true)).findFailedChecks())
+        assertThat(evidence.addStep(4, "k", new Op.AtLeast("balance", 100, true))
+                        .findFailedChecks())
                 .containsExactly(Check.HISTORY);
     }
 

@@ -33,6 +33,7 @@ public final class RandomRun {
     private final Scale scale;
     private final Simulation simulation;
     private int burstCount;
+    private boolean isRepairedBeforeHealing;
 
     /** The size of the cluster. */
     public enum Scale {
@@ -72,7 +73,10 @@ public final class RandomRun {
                 violations,
                 events.getMillis(),
                 simulation.getCluster().getDurableState().getEpoch(),
-                simulation.getClients().getRequests().stream().filter(ClientRequest::isAcknowledged).count());
+                isRepairedBeforeHealing,
+                simulation.getClients().getRequests().stream()
+                        .filter(ClientRequest::isAcknowledged)
+                        .count());
     }
 
     private ClusterOptions drawOptions() {
@@ -87,7 +91,8 @@ public final class RandomRun {
         if (scale == Scale.LARGE) {
             return new ClusterOptions(30, 72, 25, ClusterOptions.LONG_RETENTION_MILLIS, drift, shardOptions);
         }
-        long retentionMillis = events.drawBoolean(0.25) ? random.nextLong(1_000, 5_000) : ClusterOptions.LONG_RETENTION_MILLIS;
+        long retentionMillis =
+                events.drawBoolean(0.25) ? random.nextLong(1_000, 5_000) : ClusterOptions.LONG_RETENTION_MILLIS;
         return new ClusterOptions(
                 random.nextInt(1, 4), random.nextInt(1, 4), random.nextInt(1, 3), retentionMillis, drift, shardOptions);
     }
@@ -103,11 +108,13 @@ public final class RandomRun {
     private void runWithFaults() {
         RandomGenerator random = events.getRandom();
         Cluster cluster = simulation.getCluster();
-        var workload = new RandomWorkload(cluster, simulation.getClients(), simulation.getAdministrator(), createKeys());
+        var workload =
+                new RandomWorkload(cluster, simulation.getClients(), simulation.getAdministrator(), createKeys());
         long durationMicros = events.drawMicros(1_500, 10_000);
-        int requestCount = scale == Scale.LARGE ? 5_000 : events.drawBoolean(HEAVY_PROBABILITY) ? random.nextInt(300, 1_500) : random.nextInt(20, 120);
-        
-        
+        int requestCount = scale == Scale.LARGE
+                ? 5_000
+                : events.drawBoolean(HEAVY_PROBABILITY) ? random.nextInt(300, 1_500) : random.nextInt(20, 120);
+
         workload.start(durationMicros, requestCount);
 
         FaultInjector faults = new FaultInjector(cluster, simulation.getSink(), random.nextInt(12));
@@ -115,7 +122,7 @@ public final class RandomRun {
             faults.scheduleFault(random.nextLong(durationMicros));
         }
         if (scale == Scale.LARGE) {
-            faults.startShardChurn();
+            faults.degradeFleet();
         }
         double milestoneFaultProbability = random.nextDouble(0.4);
         cluster.getNetwork().addFilter(new MilestoneDetector(envelope -> {
@@ -126,9 +133,11 @@ public final class RandomRun {
                 faults.scheduleFaultAfter(envelope);
             }
         }));
-        while (events.getMicros() < durationMicros || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
+        while (events.getMicros() < durationMicros
+                || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
             events.runFor(100);
         }
+        isRepairedBeforeHealing = !simulation.hasUnfinishedRepair();
         faults.healAll();
     }
 }

@@ -5,7 +5,12 @@ import java.util.List;
 
 /** The outcome of one seed, with counts that show whether it exercised anything. */
 public record RunResult(
-        long seed, List<Violation> violations, long simulatedMillis, int committedRepairCount, long acknowledgedCount) {
+        long seed,
+        List<Violation> violations,
+        long simulatedMillis,
+        int committedRepairCount,
+        boolean isRepairedBeforeHealing,
+        long acknowledgedCount) {
     @Override
     public String toString() {
         return "seed " + seed + ": " + (violations.isEmpty() ? "passed" : violations.getFirst());

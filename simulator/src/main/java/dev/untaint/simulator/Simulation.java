@@ -44,7 +44,7 @@ public final class Simulation {
     private final EventQueue events;
     private final CallRegistry calls = new CallRegistry();
     private final Set<ServiceOperation> deployedOperations = EnumSet.allOf(ServiceOperation.class);
- private final EffectSink sink;
+    private final EffectSink sink;
     private final Cluster cluster;
     private final Clients clients;
     private final Administrator administrator;
@@ -52,7 +52,10 @@ public final class Simulation {
     public Simulation(EventQueue events, ClusterOptions options) {
         this.events = events;
         sink = new EffectSink(events);
-        cluster = new Cluster(events, options, process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations)));
+        cluster = new Cluster(
+                events,
+                options,
+                process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations)));
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
@@ -81,7 +84,8 @@ public final class Simulation {
 
     /** Submits {@code program} to the newest process of its key's owner. */
     public ClientRequest submit(String principal, Program program) {
-        ShardNode owner = cluster.getOwner(program.target().service(), program.target().key());
+        ShardNode owner =
+                cluster.getOwner(program.target().service(), program.target().key());
         return clients.submit(owner.getNewestInstance(), principal, program);
     }
 
@@ -104,7 +108,9 @@ public final class Simulation {
                 cluster,
                 new ReferenceModel(cluster.getDurableState()),
                 calls,
-                clients.getRequests().stream().filter(ClientRequest::isAcknowledged).toList(),
+                clients.getRequests().stream()
+                        .filter(ClientRequest::isAcknowledged)
+                        .toList(),
                 finalReads,
                 sink.getDeliveries(),
                 administrator);
@@ -119,12 +125,15 @@ public final class Simulation {
         DurableState durableState = cluster.getDurableState();
         return Stream.<Stream<?>>of(
                         Stream.of("an administrator's command").filter(_ -> administrator.hasPendingCommands()),
-                        Stream.of("a call in transit").filter(_ -> cluster.getNetwork().hasCallsInTransit()),
- durableState.getRepairs().stream().filter(Simulation::isUnfinished),
+                        Stream.of("a call in transit")
+                                .filter(_ -> cluster.getNetwork().hasCallsInTransit()),
+                        durableState.getRepairs().stream().filter(Simulation::isUnfinished),
                         clients.getRequests().stream().filter(ClientRequest::isPending),
                         durableState.getStreams().stream().filter(stream -> hasWork(stream.summary(), durableState)),
                         cluster.getShardNodes().stream()
-                                .map(node -> Map.entry(node.getInfo(), node.getNewestInstance().shard().getMetrics()))
+                                .map(node -> Map.entry(
+                                        node.getInfo(),
+                                        node.getNewestInstance().shard().getMetrics()))
                                 .filter(entry -> isBusy(entry.getValue())))
                 .flatMap(work -> work.limit(1))
                 .findFirst()
@@ -145,7 +154,8 @@ public final class Simulation {
     }
 
     private static boolean hasWork(StreamSummary summary, DurableState durableState) {
-        return summary.pendingSends() + summary.pendingEffects() > 0 || summary.finishedEpoch() < durableState.getEpoch();
+        return summary.pendingSends() + summary.pendingEffects() > 0
+                || summary.finishedEpoch() < durableState.getEpoch();
     }
 
     private static boolean isBusy(ShardMetrics metrics) {
@@ -162,7 +172,8 @@ public final class Simulation {
             if (reads.stream().allMatch(ClientRequest::isAcknowledged)) {
                 break;
             }
-            reads.replaceAll(read -> read.isAcknowledged() || read.isPending() ? read : submit("auditor", read.getProgram()));
+            reads.replaceAll(
+                    read -> read.isAcknowledged() || read.isPending() ? read : submit("auditor", read.getProgram()));
         }
         return reads;
     }

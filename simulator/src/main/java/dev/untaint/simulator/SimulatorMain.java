@@ -28,7 +28,9 @@ public final class SimulatorMain implements Callable<Integer> {
     private @Nullable Long replayedSeed;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new SimulatorMain()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+        System.exit(new CommandLine(new SimulatorMain())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     /** Runs {@code seedCount} seeds in parallel, and returns their results in order. */
@@ -41,7 +43,9 @@ public final class SimulatorMain implements Callable<Integer> {
     @Override
     public Integer call() {
         if (replayedSeed != null) {
-            List<Violation> violations = new RandomRun(replayedSeed, scale, System.out::println).run().violations();
+            List<Violation> violations = new RandomRun(replayedSeed, scale, System.out::println)
+                    .run()
+                    .violations();
             violations.forEach(System.out::println);
             return violations.isEmpty() ? 0 : 1;
         }
@@ -52,7 +56,9 @@ public final class SimulatorMain implements Callable<Integer> {
                     }
                 })
                 .toList();
-        long failedCount = results.stream().filter(result -> !result.violations().isEmpty()).count();
+        long failedCount = results.stream()
+                .filter(result -> !result.violations().isEmpty())
+                .count();
         System.out.printf(
                 "%d seeds, %d failed: %d simulated seconds, %d committed repairs, %d acknowledged requests%n",
                 results.size(),

@@ -73,9 +73,9 @@ class CutoverScheduleTest {
             return scenario.waitForOutcome(query) == OK && query.getResponse().underRepair();
         });
 
-        var toShard = scenario.holdMessages(
-                envelope -> envelope.receiver() == SHARD_A && envelope.message() instanceof StreamMessage.FeedChunk
-                        || envelope.receiver() == SHARD_A && envelope.message() instanceof StreamMessage.ShardDirective);
+        var toShard = scenario.holdMessages(envelope -> envelope.receiver() == SHARD_A
+                && (envelope.message() instanceof StreamMessage.FeedChunk
+                        || envelope.message() instanceof StreamMessage.ShardDirective));
         scenario.runCommand(USER, B, GET, call(createCommand(A, add(1_000))));
         scenario.runCommand(USER, A, add(1));
         var fromShard = scenario.holdMessages(
@@ -114,7 +114,9 @@ class CutoverScheduleTest {
     @Test
     void crashBetweenActivationAndSweepSkipsNoCompensation() {
         // Long keys make the sweep too large for one append.
-        List<ServiceKey> keys = IntStream.range(0, 3_000).mapToObj(key -> new ServiceKey("s0", "k".repeat(900) + key)).toList();
+        List<ServiceKey> keys = IntStream.range(0, 3_000)
+                .mapToObj(key -> new ServiceKey("s0", "k".repeat(900) + key))
+                .toList();
         for (int first = 0; first < keys.size(); first += 20) {
             List<Program> writes = keys.subList(first, first + 20).stream()
                     .map(key -> createCommand(key, add(1)))
@@ -132,11 +134,13 @@ class CutoverScheduleTest {
         scenario.getShard(A).getProcess().crash();
         sweep.discard();
         scenario.runFor(100);
-        assertThat(scenario.listDurableRecords(A, StreamRecord.Compensated.class)).hasSizeLessThan(keys.size());
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Compensated.class))
+                .hasSizeLessThan(keys.size());
         scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
 
         scenario.waitForDone();
-        assertThat(scenario.listDurableRecords(A, StreamRecord.Compensated.class)).hasSize(keys.size() + 1);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Compensated.class))
+                .hasSize(keys.size() + 1);
     }
 
     @Test
@@ -189,7 +193,8 @@ class CutoverScheduleTest {
         ShardNode.Instance superseded = scenario.getShard(A).getNewestInstance();
         var oldOwner = scenario.holdMessages(envelope -> switch (envelope.message()) {
             case StreamMessage.Append append -> envelope.sender() == SHARD_A && append.writerEpoch() == 1;
-            case StreamMessage.ShardDirective directive -> envelope.receiver() == SHARD_A && directive.writerEpoch() == 1;
+            case StreamMessage.ShardDirective directive ->
+                envelope.receiver() == SHARD_A && directive.writerEpoch() == 1;
             default -> false;
         });
         scenario.getShard(A).startReplacement();
@@ -226,7 +231,8 @@ class CutoverScheduleTest {
         scenario.waitForDone();
         scenario.waitForOutcome(query);
         assertThat(getLastResult(query)).isEqualTo(new Value.Int(7));
-        assertThat(scenario.listDurableRecords(A, StreamRecord.Compensated.class)).isEmpty();
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Compensated.class))
+                .isEmpty();
     }
 
     @Test
@@ -246,8 +252,8 @@ class CutoverScheduleTest {
 
     @Test
     void delayedDirectiveDoesNotLiftTheFence() {
-        var directives = scenario.holdMessages(
-                envelope -> envelope.receiver() == SHARD_A && envelope.message() instanceof StreamMessage.ShardDirective);
+        var directives = scenario.holdMessages(envelope ->
+                envelope.receiver() == SHARD_A && envelope.message() instanceof StreamMessage.ShardDirective);
         Envelope beforeFence = directives.waitForMessage();
         directives.discard();
         var decision = scenario.holdMessages(Scenario::isCommitDecision);

@@ -75,7 +75,10 @@ class FailureCaseTest {
         restartShard(A, SimulatedStore.Recovery.INTACT);
 
         scenario.startRepair(RETENTION_MILLIS / 2);
-        assertThat(waitForPhase(RepairStatus.Phase.BLOCKED).blockedOn()).singleElement().asString().contains("s0-0", "KEEP_MAXIMUM");
+        assertThat(waitForPhase(RepairStatus.Phase.BLOCKED).blockedOn())
+                .singleElement()
+                .asString()
+                .contains("s0-0", "KEEP_MAXIMUM");
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(110));
 
         operations.add(ServiceOperation.KEEP_MAXIMUM);
@@ -86,7 +89,8 @@ class FailureCaseTest {
 
     @Test
     void replayedHistoryRepeatsNoEffectAndNoChildRequest() {
-        scenario.runCommand(USER, A, new Instruction.Emit(EffectType.PAYOUT, 0), new Instruction.Send(createCommand(B, add(1)), 0));
+        scenario.runCommand(
+                USER, A, new Instruction.Emit(EffectType.PAYOUT, 0), new Instruction.Send(createCommand(B, add(1)), 0));
         scenario.runFor(2_000);
 
         for (SimulatedStore.Recovery recovery : SimulatedStore.Recovery.values()) {
@@ -104,7 +108,8 @@ class FailureCaseTest {
     void powerLossOfAllNodesRightAfterAnAcknowledgementAppliesTheWriteOnce() {
         scenario.runCommand(USER, A, add(1));
         Cluster cluster = scenario.getCluster();
-        List<Node> nodes = Stream.<Node>concat(cluster.getLogNodes().stream(), cluster.getShardNodes().stream()).toList();
+        List<Node> nodes = Stream.<Node>concat(cluster.getLogNodes().stream(), cluster.getShardNodes().stream())
+                .toList();
 
         nodes.forEach(node -> node.getProcess().crash());
         nodes.forEach(node -> node.restart(SimulatedStore.Recovery.UNFLUSHED_LOST));

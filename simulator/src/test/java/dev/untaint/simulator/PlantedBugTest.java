@@ -24,7 +24,8 @@ class PlantedBugTest {
             RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, null);
             plantBug.accept(run.getSimulation().getCluster());
             return run.run().violations().stream()
-                    .anyMatch(violation -> violation.promise().equals(promise) && violation.description().contains(description));
+                    .anyMatch(violation -> violation.promise().equals(promise)
+                            && violation.description().contains(description));
         });
         assertThat(isDetected).as("a seed reports %s: %s", promise, description).isTrue();
     }
@@ -35,31 +36,46 @@ class PlantedBugTest {
 
     @Test
     void acknowledgementBeforeCommitBreaksDurability() {
-        assertDetected("P1", "was acknowledged before", cluster -> cluster.getNetwork().addFilter(envelope -> {
-            if (envelope.message() instanceof StreamMessage.AppendAck ack) {
-                return envelope.withMessage(new StreamMessage.AppendAck(
-                        ack.term(), ack.writerEpoch(), ack.sequence() + 1, ack.clusterTimeMillis()));
-            }
-            return envelope;
-        }));
+        assertDetected(
+                "P1",
+                "was acknowledged before",
+                cluster -> cluster.getNetwork().addFilter(envelope -> {
+                    if (envelope.message() instanceof StreamMessage.AppendAck ack) {
+                        return envelope.withMessage(new StreamMessage.AppendAck(
+                                ack.term(), ack.writerEpoch(), ack.sequence() + 1, ack.clusterTimeMillis()));
+                    }
+                    return envelope;
+                }));
     }
 
     @Test
     void storeThatAdvancesWithoutItsDataBreaksDurability() {
-        assertDetected("P1", "stale or not durable", cluster -> cluster.getShardNodes().getFirst()
-                .getNewestInstance().store().setWriteFilter(mutations -> mutations.stream().skip(1).toList()));
+        assertDetected(
+                "P1",
+                "stale or not durable",
+                cluster -> cluster.getShardNodes()
+                        .getFirst()
+                        .getNewestInstance()
+                        .store()
+                        .setWriteFilter(mutations -> mutations.stream().skip(1).toList()));
     }
 
     @Test
     void lostCompensationBreaksExactness() {
-        assertDetected("P2", "FINAL_VALUES", plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Compensation.class)));
+        assertDetected(
+                "P2",
+                "FINAL_VALUES",
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Compensation.class)));
     }
 
     @Test
     void lookupThatMissesMembersBreaksExactness() {
-        assertDetected("P2", "LATE_STEP", plantFilter(envelope -> envelope.message() instanceof StreamMessage.LookupResult result
-                ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0]))
-                : envelope));
+        assertDetected(
+                "P2",
+                "LATE_STEP",
+                plantFilter(envelope -> envelope.message() instanceof StreamMessage.LookupResult result
+                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0]))
+                        : envelope));
     }
 
     @Test
@@ -67,31 +83,53 @@ class PlantedBugTest {
         UnaryOperator<StreamRecord.Compensated> repeatChanges = record -> new StreamRecord.Compensated(
                 record.epoch(),
                 record.key(),
-                Stream.concat(record.changes().stream(), record.changes().stream()).toList(),
+                record.changes().stream()
+                        .flatMap(change -> Stream.of(change, change))
+                        .toList(),
                 record.changedFieldTotal());
-        assertDetected("P3", "a second time", plantFilter(envelope -> Tampering.rewriteRecords(envelope, StreamRecord.Compensated.class, repeatChanges)));
+        assertDetected(
+                "P3",
+                "a second time",
+                plantFilter(
+                        envelope -> Tampering.rewriteRecords(envelope, StreamRecord.Compensated.class, repeatChanges)));
     }
 
     @Test
     void decisionThatNeverArrivesBreaksConvergence() {
-        assertDetected("P3", "no convergence", plantFilter(envelope -> Scenario.isCommitDecision(envelope) ? null : envelope));
+        assertDetected(
+                "P3", "no convergence", plantFilter(envelope -> Scenario.isCommitDecision(envelope) ? null : envelope));
     }
 
     @Test
     void wrongResponseEpochBreaksAtomicVisibility() {
-        assertDetected("P4", "mixes epochs", plantFilter(envelope ->
-                envelope.message() instanceof CallMessage.ForwardReply ? Tampering.setEpoch(envelope, 0) : envelope));
+        assertDetected(
+                "P4",
+                "mixes epochs",
+                plantFilter(envelope -> envelope.message() instanceof CallMessage.ForwardReply
+                        ? Tampering.setEpoch(envelope, 0)
+                        : envelope));
     }
 
     @Test
     void executedEffectReportedAsCancelledBreaksEffects() {
         UnaryOperator<StreamRecord.EffectResolved> cancel = record -> new StreamRecord.EffectResolved(
-                record.epoch(), record.effectId(), record.requestId(), record.type(), record.payload(), EffectStatus.CANCELLED);
-        assertDetected("P5", "CANCELLED", plantFilter(envelope -> Tampering.rewriteRecords(envelope, StreamRecord.EffectResolved.class, cancel)));
+                record.epoch(),
+                record.effectId(),
+                record.requestId(),
+                record.type(),
+                record.payload(),
+                EffectStatus.CANCELLED);
+        assertDetected(
+                "P5",
+                "CANCELLED",
+                plantFilter(envelope -> Tampering.rewriteRecords(envelope, StreamRecord.EffectResolved.class, cancel)));
     }
 
     @Test
     void unreportedEffectBreaksEffects() {
-        assertDetected("P5", "has the report null", plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.MemberEffect.class)));
+        assertDetected(
+                "P5",
+                "has the report null",
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.MemberEffect.class)));
     }
 }

@@ -12,11 +12,14 @@ class RandomRunTest {
 
     @Test
     void everyPromiseHoldsForEverySeed() {
-        List<RunResult> results = SimulatorMain.runSeeds(0, SEED_COUNT, RandomRun.Scale.SMALL).toList();
+        List<RunResult> results =
+                SimulatorMain.runSeeds(0, SEED_COUNT, RandomRun.Scale.SMALL).toList();
 
         assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
-        assertThat(results.stream().mapToLong(RunResult::committedRepairCount).sum()).isGreaterThan(SEED_COUNT);
-        assertThat(results.stream().mapToLong(RunResult::acknowledgedCount).sum()).isGreaterThan(20L * SEED_COUNT);
+        assertThat(results.stream().mapToLong(RunResult::committedRepairCount).sum())
+                .isGreaterThan(SEED_COUNT);
+        assertThat(results.stream().mapToLong(RunResult::acknowledgedCount).sum())
+                .isGreaterThan(20L * SEED_COUNT);
     }
 
     @Test
@@ -25,6 +28,7 @@ class RandomRunTest {
 
         assertThat(result.violations()).isEmpty();
         assertThat(result.committedRepairCount()).isPositive();
+        assertThat(result.isRepairedBeforeHealing()).isTrue();
     }
 
     @Test

@@ -152,7 +152,9 @@ final class Scenario {
     /** Starts a repair of everything that the forger did in the last {@code windowMillis}. */
     void startRepair(long windowMillis) {
         runFor(10);
-        simulation.getAdministrator().createRepair(now -> new Selector(FORGER, now - windowMillis, now, null, null), true, _ -> {});
+        simulation
+                .getAdministrator()
+                .createRepair(now -> new Selector(FORGER, now - windowMillis, now, null, null), true, _ -> {});
     }
 
     void startRepair() {
@@ -168,7 +170,9 @@ final class Scenario {
     }
 
     void waitUntilServing(ServiceKey key) {
-        waitUntil(key + " is served", () -> getShard(key).getNewestInstance().shard().isServing());
+        waitUntil(
+                key + " is served",
+                () -> getShard(key).getNewestInstance().shard().isServing());
     }
 
     void waitUntil(String description, BooleanSupplier condition) {

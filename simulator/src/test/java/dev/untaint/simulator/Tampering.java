@@ -46,14 +46,16 @@ final class Tampering {
                 new StreamMessage.FeedChunk(chunk.feedId(), chunk.index(), FeedItem.CHUNK_CODEC.encode(items)));
     }
 
-    static <R extends StreamRecord> Envelope rewriteRecords(Envelope envelope, Class<R> type, UnaryOperator<R> rewrite) {
+    static <R extends StreamRecord> Envelope rewriteRecords(
+            Envelope envelope, Class<R> type, UnaryOperator<R> rewrite) {
         if (!(envelope.message() instanceof StreamMessage.Append append)) {
             return envelope;
         }
         ByteWriter records = new ByteWriter();
         for (ByteReader reader = new ByteReader(append.records()); reader.hasRemaining(); ) {
             StreamRecord record = StreamRecord.CODEC.decode(reader.readBytes());
-            records.writeBytes(StreamRecord.CODEC.encode(type.isInstance(record) ? rewrite.apply(type.cast(record)) : record));
+            records.writeBytes(
+                    StreamRecord.CODEC.encode(type.isInstance(record) ? rewrite.apply(type.cast(record)) : record));
         }
         return envelope.withMessage(new StreamMessage.Append(
                 append.writerEpoch(),

@@ -32,8 +32,8 @@ public record ClusterOptions(
 
     Topology createTopology() {
         List<ShardInfo> shards = IntStream.range(0, serviceCount * shardsPerService)
-                .mapToObj(id ->
-                        new ShardInfo(id, getServiceName(id / shardsPerService), id % shardsPerService, id % groupCount))
+                .mapToObj(id -> new ShardInfo(
+                        id, getServiceName(id / shardsPerService), id % shardsPerService, id % groupCount))
                 .toList();
         return new Topology(groupCount, shards);
     }

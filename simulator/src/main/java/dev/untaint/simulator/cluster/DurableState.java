@@ -86,10 +86,9 @@ public final class DurableState {
         getClosures(group).stream().skip(closureCount).forEach(closure -> events.log(() -> describeClosure(closure)));
         long timestamp = events.createTimestamp();
         history.scan(fromOffset, history.getEndOffset(), stored -> {
-            var record =
-                    new DurableRecord(timestamp, topology.getShard(stored.shardId()), stored.position(), stored.record());
-            events.log(() -> "durable on " + stored.shardId() + " at " + stored.position() + ": "
-                    + stored.record());
+            var record = new DurableRecord(
+                    timestamp, topology.getShard(stored.shardId()), stored.position(), stored.record());
+            events.log(() -> "durable on " + stored.shardId() + " at " + stored.position() + ": " + stored.record());
             records.add(record);
             listeners.forEach(listener -> listener.accept(record));
             return true;

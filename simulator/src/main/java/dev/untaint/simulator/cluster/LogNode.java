@@ -53,7 +53,9 @@ public final class LogNode implements Node {
                 process,
                 context,
                 cluster.getGroupLog(group).startReplica(context, process, isWiped),
-                group == NodeIds.METADATA_GROUP ? cluster.getMetadataLog().startReplica(context, process, isWiped) : null);
+                group == NodeIds.METADATA_GROUP
+                        ? cluster.getMetadataLog().startReplica(context, process, isWiped)
+                        : null);
         cluster.getNetwork().attach(nodeId, new SimulatedNetwork.Endpoint(process, started::onMessage, _ -> {}));
         return started;
     }

@@ -4,7 +4,8 @@ import java.time.Instant;
 
 /** The clocks of one machine. The monotonic clock drifts, and the wall clock has an offset that can jump. */
 public final class MachineClock {
-    private static final long START_WALL_MILLIS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+    private static final long START_WALL_MILLIS =
+            Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     private static final long MAX_UPTIME_MILLIS = 1_000_000_000;
 
     private final EventQueue events;

@@ -173,7 +173,8 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         replica.onHeartbeat(term, current.getIndex(), events.getMicros() + events.drawMicros(400, 6_000));
         if (!current.equals(replica)) {
             SavedState<M> snapshot = savedStates.get(current.getIndex());
-            if (snapshot.entryCount() > replica.getAppliedCount() && events.drawBoolean(SNAPSHOT_TRANSFER_PROBABILITY)) {
+            if (snapshot.entryCount() > replica.getAppliedCount()
+                    && events.drawBoolean(SNAPSHOT_TRANSFER_PROBABILITY)) {
                 replica.restore(snapshot);
             }
             replica.applyUpTo(entries.size());

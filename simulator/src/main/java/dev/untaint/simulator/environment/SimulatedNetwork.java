@@ -29,8 +29,7 @@ public final class SimulatedNetwork {
     /** Sees each message when it is sent, and returns it, a replacement, or null to drop it silently. */
     @FunctionalInterface
     public interface Filter {
-        @Nullable
-        Envelope apply(Envelope envelope);
+        @Nullable Envelope apply(Envelope envelope);
     }
 
     /** Blocks a set of directed links. */
@@ -156,14 +155,15 @@ public final class SimulatedNetwork {
         Endpoint endpoint = events.drawBoolean(LOSS_REPORT_PROBABILITY) ? selectEndpoint(nodeId) : null;
         if (endpoint != null) {
             endpoint.process()
-                    .executeAfter(events.drawMicros(0.1, 500), () -> endpoint.onDisconnect().accept(peerNodeId));
+                    .executeAfter(
+                            events.drawMicros(0.1, 500),
+                            () -> endpoint.onDisconnect().accept(peerNodeId));
         }
     }
 
     private void logMessage(String arrow, Envelope envelope) {
         if (!(envelope.message() instanceof ControlMessage.TimeSample)) {
-            events.log(() -> envelope.sender() + " " + arrow + " " + envelope.receiver() + " "
-                    + envelope.message());
+            events.log(() -> envelope.sender() + " " + arrow + " " + envelope.receiver() + " " + envelope.message());
         }
     }
 }

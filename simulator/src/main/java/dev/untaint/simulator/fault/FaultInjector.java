@@ -25,7 +25,8 @@ import java.util.stream.Stream;
 /** Injects random faults, each of which ends by itself after a random time or at {@link #healAll}. */
 public final class FaultInjector {
     private static final double MAX_DURATION_MILLIS = 9_000;
-    private static final long CHURN_INTERVAL_MICROS = 1_000_000;
+    private static final long CHURN_INTERVAL_MICROS = 5_000_000;
+    private static final int DEGRADED_SHARD_COUNT = 10;
     private static final long MAX_WALL_OFFSET_MILLIS = 3_600_000;
 
     /** The kinds of faults. One that concerns only shards takes a random shard in place of a log node. */
@@ -78,11 +79,28 @@ public final class FaultInjector {
         events.schedule(events.drawMicros(0.02, 15), () -> injectFault(node));
     }
 
-    /** Keeps a few shards paused or down at every moment, as in a large fleet, in addition to the other faults. */
-    public void startShardChurn() {
+    /** Keeps some shards down and some slow until {@link #healAll}, and fails another one every few seconds. */
+    public void degradeFleet() {
+        for (int count = 0; count < DEGRADED_SHARD_COUNT; count++) {
+            recoveries.put(events.createTimestamp(), crashNodes(List.of(events.drawElement(cluster.getShardNodes()))));
+            pauseRepeatedly(events.drawElement(cluster.getShardNodes()).getProcess());
+        }
+        events.schedule(events.getRandom().nextLong(CHURN_INTERVAL_MICROS), this::failShardsRepeatedly);
+    }
+
+    private void pauseRepeatedly(SimulatedProcess process) {
         if (!isHealed) {
-            events.schedule(CHURN_INTERVAL_MICROS, this::startShardChurn);
-            startTimedFault(events.drawBoolean(0.5) ? Kind.PAUSE : Kind.CRASH, events.drawElement(cluster.getShardNodes()));
+            long pauseMicros = events.drawMicros(5, 200);
+            events.schedule(pauseMicros, pauseProcess(process));
+            events.schedule(2 * pauseMicros, () -> pauseRepeatedly(process));
+        }
+    }
+
+    private void failShardsRepeatedly() {
+        if (!isHealed) {
+            events.schedule(CHURN_INTERVAL_MICROS, this::failShardsRepeatedly);
+            startTimedFault(
+                    events.drawBoolean(0.5) ? Kind.PAUSE : Kind.CRASH, events.drawElement(cluster.getShardNodes()));
         }
     }
 
@@ -118,7 +136,8 @@ public final class FaultInjector {
                 ? events.drawMicros(2_500, MAX_DURATION_MILLIS)
                 : events.drawMicros(2, MAX_DURATION_MILLIS);
         long faultId = events.createTimestamp();
-        events.log(() -> "FAULT " + faultId + ": " + kind + " on " + node.getNodeId() + " for " + durationMicros + " us");
+        events.log(
+                () -> "FAULT " + faultId + ": " + kind + " on " + node.getNodeId() + " for " + durationMicros + " us");
         recoveries.put(faultId, startFault(kind, node));
         events.schedule(durationMicros, () -> recover(faultId));
     }
@@ -135,7 +154,9 @@ public final class FaultInjector {
     private Runnable startFault(Kind kind, Node node) {
         return switch (kind) {
             case CRASH -> crashNodes(List.of(node));
-            case POWER_LOSS -> crashNodes(Stream.<Node>concat(cluster.getLogNodes().stream(), Stream.of(node)).toList());
+            case POWER_LOSS ->
+                crashNodes(Stream.<Node>concat(cluster.getLogNodes().stream(), Stream.of(node))
+                        .toList());
             case PAUSE -> pauseProcess(node.getProcess());
             case PARTITION -> cluster.getNetwork().addPartition(drawPartition(node.getNodeId()));
             case UNRELIABLE_NETWORK -> degradeNetwork();
@@ -190,8 +211,8 @@ public final class FaultInjector {
 
     /** Cuts the node off from a random set of peers, in one direction or both. */
     private SimulatedNetwork.Partition drawPartition(int nodeId) {
-        IntPredicate isCut = events.drawElement(List.of(
-                _ -> true, NodeIds::isLogNode, peer -> !NodeIds.isLogNode(peer), drawSubset()));
+        IntPredicate isCut = events.drawElement(
+                List.of(_ -> true, NodeIds::isLogNode, peer -> !NodeIds.isLogNode(peer), drawSubset()));
         boolean blocksOutgoing = events.drawBoolean(0.7);
         boolean blocksIncoming = !blocksOutgoing || events.drawBoolean(0.5);
         return (sender, receiver) -> (blocksOutgoing && sender == nodeId && isCut.test(receiver))
@@ -206,7 +227,8 @@ public final class FaultInjector {
     private Runnable degradeNetwork() {
         RandomGenerator random = events.getRandom();
         cluster.getNetwork()
-                .setConditions(new NetworkConditions(random.nextDouble(0.2), random.nextDouble(0.4), random.nextDouble(0.3)));
+                .setConditions(
+                        new NetworkConditions(random.nextDouble(0.2), random.nextDouble(0.4), random.nextDouble(0.3)));
         return () -> cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
     }
 

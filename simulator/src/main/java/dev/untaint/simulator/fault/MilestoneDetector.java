@@ -42,14 +42,14 @@ public final class MilestoneDetector implements SimulatedNetwork.Filter {
                 directive.runs().forEach(run -> milestone.add(Arrays.asList(run.id(), run.phase(), run.attempt())));
                 yield directive.commit() == null && directive.runs().isEmpty() ? null : milestone;
             }
-            case ControlMessage.GroupReport report when report.prepared() != null ->
-                List.of("prepared", report.prepared());
+            case ControlMessage.GroupReport report
+            when report.prepared() != null -> List.of("prepared", report.prepared());
             case ControlMessage.Members members -> List.of("members", members.runId());
             case StreamMessage.ShardStatus status when status.fence() != null -> List.of("fenced", status.fence());
-            case StreamMessage.ShardStatus status when status.loadedEpoch() > 0 ->
-                List.of("loaded", status.loadedEpoch());
-            case StreamMessage.ShardDirective directive when directive.epoch() > 0 ->
-                List.of("activating", directive.epoch());
+            case StreamMessage.ShardStatus status
+            when status.loadedEpoch() > 0 -> List.of("loaded", status.loadedEpoch());
+            case StreamMessage.ShardDirective directive
+            when directive.epoch() > 0 -> List.of("activating", directive.epoch());
             case StreamMessage.Lookup lookup -> List.of("lookup", lookup.epoch());
             default -> null;
         };

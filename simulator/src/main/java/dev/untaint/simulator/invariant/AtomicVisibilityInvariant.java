@@ -44,7 +44,8 @@ final class AtomicVisibilityInvariant implements Invariant {
         }
     }
 
-    private static void checkQuery(ReferenceModel model, ClientRequest query, int visibleEpoch, Consumer<String> report) {
+    private static void checkQuery(
+            ReferenceModel model, ClientRequest query, int visibleEpoch, Consumer<String> report) {
         for (ExecutedStep step : query.getSteps()) {
             if (!model.explainsQueryStep(step, query, query.getResponse().epoch())) {
                 report.accept(query + " mixes epochs: " + step);

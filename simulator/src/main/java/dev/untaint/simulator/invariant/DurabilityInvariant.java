@@ -47,8 +47,10 @@ final class DurabilityInvariant implements Invariant {
     }
 
     private static void checkDependencies(ExecutedStep step, Consumer<String> report) {
-        var record = (StreamRecord.Step) Objects.requireNonNull(step.findRecord()).record();
-        if (record.ops().stream().noneMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit)) {
+        var record =
+                (StreamRecord.Step) Objects.requireNonNull(step.findRecord()).record();
+        if (record.ops().stream()
+                .noneMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit)) {
             return;
         }
         for (ExecutedStep dependency : step.getDependencies()) {
@@ -81,7 +83,8 @@ final class DurabilityInvariant implements Invariant {
             RequestInfo sender = step.request();
             RequestInfo child = new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId());
             boolean isUndone = run.model().isMember(child.id())
-                    || run.model().getClosures().stream().anyMatch(closure -> closure.selector().matches(child));
+                    || run.model().getClosures().stream()
+                            .anyMatch(closure -> closure.selector().matches(child));
             int startCount = Objects.requireNonNullElse(startCounts.remove(child.id()), 0);
             if (startCount > 1 || (startCount == 0 && !isUndone)) {
                 report.accept("child request " + child.id() + " started " + startCount + " times");

@@ -77,18 +77,23 @@ public final class ExactlyOnceInvariant implements Invariant {
         Map<SimulatedProcess, Administrator.Poll> firstEqualPolls = new HashMap<>();
         for (Administrator.Poll poll : run.administrator().getPolls()) {
             Administrator.Poll first = firstEqualPolls.merge(
-                    poll.process(), poll, (old, next) -> old.statuses().equals(next.statuses()) && old.fetchCount() == next.fetchCount() ? old : next);
+                    poll.process(),
+                    poll,
+                    (old, next) -> old.statuses().equals(next.statuses()) && old.fetchCount() == next.fetchCount()
+                            ? old
+                            : next);
             for (RepairStatus status : poll.statuses()) {
-                boolean isWorking =
-                        switch (status.phase()) {
-                            case TRACING, STAGING, FENCING, APPLYING -> true;
-                            case PLANNED, BLOCKED, DONE, CANCELLED -> false;
-                        };
+                boolean isWorking = switch (status.phase()) {
+                    case TRACING, STAGING, FENCING, APPLYING -> true;
+                    case PLANNED, BLOCKED, DONE, CANCELLED -> false;
+                };
                 if (isWorking && poll.timeMillis() - first.timeMillis() > MAX_UNCHANGED_MILLIS) {
-                    report.accept("from " + first.timeMillis() + " to " + poll.timeMillis() + " ms the status was " + status);
+                    report.accept(
+                            "from " + first.timeMillis() + " to " + poll.timeMillis() + " ms the status was " + status);
                     return;
                 }
-                if (status.phase() == RepairStatus.Phase.BLOCKED && status.blockedOn().isEmpty()) {
+                if (status.phase() == RepairStatus.Phase.BLOCKED
+                        && status.blockedOn().isEmpty()) {
                     report.accept("repair " + status.repair().id() + " was blocked on nothing");
                     return;
                 }

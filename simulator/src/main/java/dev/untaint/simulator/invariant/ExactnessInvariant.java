@@ -29,9 +29,10 @@ final class ExactnessInvariant implements Invariant {
         Verdict verdict = OracleAdapter.verify(run);
         verdict.examples().forEach(report);
         checkStatuses(run, verdict, report);
- run.getDurableState().getRepairs().forEach(repair -> checkSelectorEnd(run, repair, report));
+        run.getDurableState().getRepairs().forEach(repair -> checkSelectorEnd(run, repair, report));
         for (int group = 1; group < run.cluster().getOptions().groupCount(); group++) {
-            if (!listMembers(run.getDurableState().getClosures(group)).equals(listMembers(run.model().getClosures()))) {
+            if (!listMembers(run.getDurableState().getClosures(group))
+                    .equals(listMembers(run.model().getClosures()))) {
                 report.accept("log groups 0 and " + group + " saved different closures");
             }
         }
@@ -50,27 +51,34 @@ final class ExactnessInvariant implements Invariant {
         if (commit == null || repair.selector().fromMillis() != 0) {
             return;
         }
-        long endMillis = run.administrator().getSubmissionMillis(repair) - LATENCY_TOLERANCE_MILLIS - (long) (DRIFT_PERIOD_MILLIS * run.cluster().getOptions().maxClockDrift());
+        long endMillis = run.administrator().getSubmissionMillis(repair)
+                - LATENCY_TOLERANCE_MILLIS
+                - (long) (DRIFT_PERIOD_MILLIS * run.cluster().getOptions().maxClockDrift());
         for (ClientRequest request : run.acknowledgedRequests()) {
             if (!request.getProgram().isQuery()
                     && request.getPrincipal().equals(repair.selector().principal())
                     && request.getEndMillis() < endMillis
                     && run.model().getRemovalEpoch(request.getResponse().requestId()) > commit.epoch()) {
-                report.accept("repair " + repair.id() + " omits " + request + ", which ended " + (endMillis - request.getEndMillis()) + " ms earlier and whose id is " + (Ids.getTimeMillis(request.getResponse().requestId()) - repair.selector().toMillis()) + " ms after the selector's end");
+                report.accept("repair " + repair.id() + " omits " + request + ", which ended "
+                        + (endMillis - request.getEndMillis()) + " ms earlier and whose id is "
+                        + (Ids.getTimeMillis(request.getResponse().requestId())
+                                - repair.selector().toMillis()) + " ms after the selector's end");
             }
         }
     }
 
     private static List<List<Long>> listMembers(List<Closure> closures) {
         return closures.stream()
-                .map(closure -> ReferenceModel.streamMembers(closure).sorted().boxed().toList())
+                .map(closure ->
+                        ReferenceModel.streamMembers(closure).sorted().boxed().toList())
                 .toList();
     }
 
     private static void checkStatuses(RunRecord run, Verdict verdict, Consumer<String> report) {
         for (Repair repair : run.getDurableState().getRepairs()) {
             if (repair.state() instanceof Repair.Done done) {
-                Verdict.RepairStatistics expected = verdict.repairs().get(done.commit().epoch() - 1);
+                Verdict.RepairStatistics expected =
+                        verdict.repairs().get(done.commit().epoch() - 1);
                 if (done.commit().counts().taintedRequests() != expected.memberCount()
                         || done.changedFields() != expected.changedFieldCount()) {
                     report.accept("repair " + repair.id() + " reports " + done + ", expected " + expected);

@@ -31,20 +31,24 @@ final class OracleAdapter {
 
     static Verdict verify(RunRecord run) {
         Oracle oracle = new Oracle(
-                run.model().getClosures().stream().map(OracleAdapter::convertClosure).toList(),
+                run.model().getClosures().stream()
+                        .map(OracleAdapter::convertClosure)
+                        .toList(),
                 (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
                         ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
         run.getDurableState().getRecords().forEach(durable -> addRecord(oracle, durable));
         Verification verification = oracle.replay();
-        run.forEachRecord(StreamRecord.Compensated.class, (durable, compensated) -> compensated.changes().stream()
-                .filter(change -> !change.before().equals(change.after()))
-                .forEach(change -> verification.checkChange(
-                        compensated.epoch(),
-                        durable.shard().service(),
-                        compensated.key(),
-                        change.field(),
-                        convertValue(change.before()),
-                        convertValue(change.after()))));
+        run.forEachRecord(
+                StreamRecord.Compensated.class,
+                (durable, compensated) -> compensated.changes().stream()
+                        .filter(change -> !change.before().equals(change.after()))
+                        .forEach(change -> verification.checkChange(
+                                compensated.epoch(),
+                                durable.shard().service(),
+                                compensated.key(),
+                                change.field(),
+                                convertValue(change.before()),
+                                convertValue(change.after()))));
         for (ClientRequest read : run.finalReads()) {
             Map<String, dev.untaint.oracle.Value> fields = new TreeMap<>();
             ((Map<?, ?>) read.getSteps().getFirst().getAccesses().getFirst().result())
@@ -88,7 +92,9 @@ final class OracleAdapter {
                         selector.fromMillis(),
                         selector.toMillis(),
                         ids == null ? null : Arrays.stream(ids).boxed().collect(Collectors.toSet()),
-                        traceIds == null ? null : traceIds.stream().map(TraceId::toString).collect(Collectors.toSet())),
+                        traceIds == null
+                                ? null
+                                : traceIds.stream().map(TraceId::toString).collect(Collectors.toSet())),
                 ReferenceModel.streamMembers(closure).toArray(),
                 marked);
     }

@@ -107,7 +107,8 @@ public final class ReferenceModel {
         for (Op op : step.ops()) {
             switch (op) {
                 case Op.Put put -> putValue(fields, put.field(), put.after());
-                case Op.Add add -> putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
+                case Op.Add add ->
+                    putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
                 case Op.Apply apply -> {
                     ServiceOperation operation = ServiceOperation.valueOf(apply.operation());
                     putValue(fields, apply.field(), operation.apply(getValue(fields, apply.field()), apply.argument()));
@@ -119,7 +120,8 @@ public final class ReferenceModel {
 
     private static boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {
         Map<String, Value> fields = new TreeMap<>(initialFields);
-        return step.getAccesses().stream().allMatch(access -> evaluate(access.instruction(), fields).equals(access.result()));
+        return step.getAccesses().stream()
+                .allMatch(access -> evaluate(access.instruction(), fields).equals(access.result()));
     }
 
     private static Object evaluate(Instruction.FieldAccess access, Map<String, Value> fields) {
@@ -128,7 +130,8 @@ public final class ReferenceModel {
             case Instruction.GetAll _ -> fields;
             case Instruction.AtLeast guard -> getValue(fields, guard.field()).isAtLeast(guard.threshold());
             case Instruction.Put put -> putValue(fields, put.field(), put.value());
-            case Instruction.Add add -> putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
+            case Instruction.Add add ->
+                putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
             case Instruction.Apply(String field, ServiceOperation operation, long argument) ->
                 putValue(fields, field, operation.apply(getValue(fields, field), new Value.Int(argument)));
         };

@@ -41,8 +41,9 @@ public record RunRecord(
 
     /** Passes each durable op of {@code type} to {@code action}, with its step. */
     <O extends Op> void forEachOp(Class<O> type, BiConsumer<StreamRecord.Step, O> action) {
-        forEachRecord(StreamRecord.Step.class, (_, step) -> step.ops().stream()
-                .filter(type::isInstance)
-                .forEach(op -> action.accept(step, type.cast(op))));
+        forEachRecord(
+                StreamRecord.Step.class,
+                (_, step) ->
+                        step.ops().stream().filter(type::isInstance).forEach(op -> action.accept(step, type.cast(op))));
     }
 }

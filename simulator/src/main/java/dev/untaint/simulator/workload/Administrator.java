@@ -39,8 +39,8 @@ public final class Administrator {
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
     private final Set<Long> fetchIds = new HashSet<>();
- private final Map<String, Long> submissionMillis = new HashMap<>();
- 
+    private final Map<String, Long> submissionMillis = new HashMap<>();
+
     private int pendingCount;
 
     public Administrator(Cluster cluster) {
@@ -63,7 +63,7 @@ public final class Administrator {
      */
     public void createRepair(LongFunction<Selector> createSelector, boolean isApplied, Consumer<Long> onCreated) {
         String idempotencyKey = "repair-" + getCreatedCount();
- submissionMillis.put(idempotencyKey, events.getMillis());
+        submissionMillis.put(idempotencyKey, events.getMillis());
         LongFunction<MetadataCommand> createCommand = timeMillis ->
                 new MetadataCommand.Create(createSelector.apply(timeMillis), isApplied, idempotencyKey, 0, timeMillis);
         new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
@@ -98,9 +98,10 @@ public final class Administrator {
     private void pollStatuses() {
         events.schedule(POLL_MICROS, this::pollStatuses);
         for (LogNode node : cluster.getMetadataNodes()) {
-            List<RepairStatus> statuses = isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
-            statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair " + status.repair().id()
-                    + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
+            List<RepairStatus> statuses =
+                    isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
+            statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair "
+                    + status.repair().id() + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
             polls.add(new Poll(events.getMillis(), node.getProcess(), statuses, fetchIds.size()));
         }
     }
@@ -122,8 +123,9 @@ public final class Administrator {
                 return;
             }
             events.schedule(RETRY_MICROS, this);
-            List<LogNode> leaders =
-                    cluster.getMetadataNodes().stream().filter(Administrator::isLeading).toList();
+            List<LogNode> leaders = cluster.getMetadataNodes().stream()
+                    .filter(Administrator::isLeading)
+                    .toList();
             if (!leaders.isEmpty()) {
                 LogNode leader = events.drawElement(leaders);
                 MetadataCommand command = createCommand.apply(leader.getClusterTimeMillis());

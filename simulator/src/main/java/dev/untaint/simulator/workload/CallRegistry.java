@@ -44,7 +44,8 @@ public final class CallRegistry {
 
     public void onDurable(DurableRecord durable) {
         if (durable.record() instanceof StreamRecord.Step step && !step.ops().isEmpty()) {
-            Deque<ExecutedStep> steps = unrecordedSteps.get(new CallId(step.request().id(), step.callPath()));
+            Deque<ExecutedStep> steps =
+                    unrecordedSteps.get(new CallId(step.request().id(), step.callPath()));
             if (steps == null || steps.isEmpty()) {
                 unexplainedRecords.add(durable);
             } else {

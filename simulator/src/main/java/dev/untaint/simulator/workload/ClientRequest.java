@@ -14,17 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class ClientRequest {
     private final Program program;
     private final String principal;
- private final TraceId traceId;
+    private final TraceId traceId;
     private final SimulatedProcess server;
     private final long startTimestamp;
     private @Nullable IngressResponse response;
     private List<ExecutedStep> steps = List.of();
     private long endTimestamp = DurableState.NEVER;
- private long endMillis;
+    private long endMillis;
 
     ClientRequest(Program program, String principal, TraceId traceId, SimulatedProcess server, long startTimestamp) {
         this.program = program;
- this.principal = principal;
+        this.principal = principal;
         this.traceId = traceId;
         this.server = server;
         this.startTimestamp = startTimestamp;
@@ -37,7 +37,7 @@ public final class ClientRequest {
         response = received;
         steps = reportedSteps;
         endTimestamp = events.createTimestamp();
- endMillis = events.getMillis();
+        endMillis = events.getMillis();
     }
 
     public Program getProgram() {
@@ -89,7 +89,9 @@ public final class ClientRequest {
         if (response == null) {
             return request;
         }
-        String outcome = isAcknowledged() ? "OK" : response.output().outcome() + " " + response.output().getMessage();
+        String outcome = isAcknowledged()
+                ? "OK"
+                : response.output().outcome() + " " + response.output().getMessage();
         return request + " (id " + response.requestId() + ", " + outcome + ", epoch " + response.epoch()
                 + (response.underRepair() ? ", under repair)" : ")");
     }

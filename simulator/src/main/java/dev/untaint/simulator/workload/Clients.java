@@ -23,17 +23,23 @@ public final class Clients {
     /** {@code server} is a process of any shard of the program's service. */
     public ClientRequest submit(ShardNode.Instance server, String principal, Program program) {
         TraceId traceId = new TraceId(1, requests.size());
-        ClientRequest request = new ClientRequest(program, principal, traceId, server.process(), events.createTimestamp());
+        ClientRequest request =
+                new ClientRequest(program, principal, traceId, server.process(), events.createTimestamp());
         requests.add(request);
         events.log(() -> principal + " submits " + request + ": " + program.instructions());
         byte[] input = registry.encode(program, List.of());
         var ingress = new IngressRequest(program.target().key(), program.getHandler(), principal, traceId, input);
-        server.process().executeAfter(0, () -> server.shard().submit(ingress, response -> {
-            CallOutput output = response.output();
-            List<ExecutedStep> steps = output.outcome() == Outcome.OK ? registry.decode(output.body()).steps() : List.of();
-            request.complete(response, steps, events);
-            events.log(() -> "response to " + request);
-        }));
+        server.process()
+                .executeAfter(
+                        0,
+                        () -> server.shard().submit(ingress, response -> {
+                            CallOutput output = response.output();
+                            List<ExecutedStep> steps = output.outcome() == Outcome.OK
+                                    ? registry.decode(output.body()).steps()
+                                    : List.of();
+                            request.complete(response, steps, events);
+                            events.log(() -> "response to " + request);
+                        }));
         return request;
     }
 

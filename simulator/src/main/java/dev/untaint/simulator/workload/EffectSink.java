@@ -28,8 +28,8 @@ public final class EffectSink {
     }
 
     void deliver(long effectId, boolean isCompensation, SimulatedProcess process, Consumer<Boolean> onCompletion) {
-        var delivery =
-                new Delivery(effectId, isCompensation, !events.drawBoolean(failureProbability), events.createTimestamp());
+        var delivery = new Delivery(
+                effectId, isCompensation, !events.drawBoolean(failureProbability), events.createTimestamp());
         events.log(delivery::toString);
         deliveries.add(delivery);
         process.executeAfter(events.drawMicros(0.5, 700), () -> onCompletion.accept(delivery.isSuccessful()));

@@ -93,7 +93,8 @@ final class ProgramExecution implements Execution {
         return switch (instruction) {
             case Instruction.Call call -> {
                 ignoresFailures = call.ignoresFailures();
-                yield new StepResult.Call(call.callees().stream().map(this::createTarget).toList());
+                yield new StepResult.Call(
+                        call.callees().stream().map(this::createTarget).toList());
             }
             case Instruction.Sleep(long millis) -> new StepResult.Sleep(millis);
             case Instruction.Fail _ -> new StepResult.Fail(Outcome.HANDLER_FAILED, "the program fails");

@@ -15,6 +15,7 @@ public final class ProgramGenerator {
     private static final int MAX_NUMBER = 6;
     /** Two values of this size fill a chunk, so feeds have several chunks. */
     private static final int LARGE_VALUE_BYTES = 40_000;
+
     private static final double LARGE_VALUE_PROBABILITY = 0.04;
 
     private final EventQueue events;
@@ -25,8 +26,8 @@ public final class ProgramGenerator {
     private final List<Kind> commandKinds = new ArrayList<>();
 
     private final List<Kind> queryKinds;
- private final int byteCount;
- private final double bytesProbability;
+    private final int byteCount;
+    private final double bytesProbability;
 
     private enum Kind {
         GET(3, true),
@@ -98,7 +99,8 @@ public final class ProgramGenerator {
             case SET -> new Instruction.Put(field, drawValue());
             case DELETE -> new Instruction.Put(field, Value.ABSENT);
             case ADD -> new Instruction.Add(field, drawNumber());
-            case APPLY -> new Instruction.Apply(field, events.drawElement(List.of(ServiceOperation.values())), drawNumber());
+            case APPLY ->
+                new Instruction.Apply(field, events.drawElement(List.of(ServiceOperation.values())), drawNumber());
             case SEND -> new Instruction.Send(drawProgram(false, depth + 1), drawDelayMillis(5_000));
             case EMIT -> new Instruction.Emit(events.drawElement(List.of(EffectType.values())), drawDelayMillis(5_000));
             case FAIL -> events.drawBoolean(0.3) ? new Instruction.Fail() : new Instruction.Get(field);

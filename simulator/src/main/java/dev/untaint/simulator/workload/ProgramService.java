@@ -10,7 +10,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
-public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedProcess process, Set<ServiceOperation> operations) implements ServiceCode {
+public record ProgramService(
+        CallRegistry registry, EffectSink sink, SimulatedProcess process, Set<ServiceOperation> operations)
+        implements ServiceCode {
     @Override
     public HandlerInfo findHandler(String name) {
         return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true);
@@ -23,7 +25,7 @@ public record ProgramService(CallRegistry registry, EffectSink sink, SimulatedPr
 
     @Override
     public boolean hasOperation(String name) {
- return operations.contains(ServiceOperation.valueOf(name));
+        return operations.contains(ServiceOperation.valueOf(name));
     }
 
     @Override

@@ -55,10 +55,13 @@ public final class RandomWorkload {
 
     private void submitRequest() {
         Program program = generator.drawProgram(events.drawBoolean(0.35));
-        ShardNode owner = cluster.getOwner(program.target().service(), program.target().key());
+        ShardNode owner =
+                cluster.getOwner(program.target().service(), program.target().key());
         int shardsPerService = cluster.getOptions().shardsPerService();
-        int sibling = owner.getNodeId() - owner.getInfo().index() + events.getRandom().nextInt(shardsPerService);
-        ShardNode server = events.drawBoolean(0.7) ? owner : cluster.getShardNodes().get(sibling);
+        int sibling =
+                owner.getNodeId() - owner.getInfo().index() + events.getRandom().nextInt(shardsPerService);
+        ShardNode server =
+                events.drawBoolean(0.7) ? owner : cluster.getShardNodes().get(sibling);
         String principal = events.drawBoolean(forgeryProbability) ? events.drawElement(FORGERS) : "user";
         clients.submit(events.drawElement(server.getInstances()), principal, program);
     }
@@ -102,7 +105,8 @@ public final class RandomWorkload {
         if (ids.length > 0 && events.drawBoolean(0.5)) {
             return nowMillis -> new Selector(null, 0, nowMillis, ids, null);
         }
-        List<TraceId> traceIds = selected.stream().map(ClientRequest::getTraceId).sorted().toList();
+        List<TraceId> traceIds =
+                selected.stream().map(ClientRequest::getTraceId).sorted().toList();
         return nowMillis -> new Selector(null, getStart.apply(nowMillis), nowMillis, null, traceIds);
     }
 }
