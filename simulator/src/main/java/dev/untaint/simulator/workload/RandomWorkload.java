@@ -42,7 +42,10 @@ public final class RandomWorkload {
             events.schedule(burstMicros + events.drawMicros(0.1, 30), this::submitRequest);
         }
         for (int repair = events.getRandom().nextInt(MAX_REPAIRS); repair >= 0; repair--) {
-            events.schedule(events.getRandom().nextLong(durationMicros / 4, durationMicros), this::createRepair);
+            // One repair is always applied and never cancelled, so that no run is without one.
+            boolean isOptional = repair > 0;
+            events.schedule(
+                    events.getRandom().nextLong(durationMicros / 4, durationMicros), () -> createRepair(isOptional));
         }
     }
 
@@ -66,10 +69,10 @@ public final class RandomWorkload {
         clients.submit(events.drawElement(server.getInstances()), principal, program);
     }
 
-    private void createRepair() {
-        boolean isApplied = events.drawBoolean(0.7);
+    private void createRepair(boolean isOptional) {
+        boolean isApplied = !isOptional || events.drawBoolean(0.5);
         administrator.createRepair(drawSelector(), isApplied, repairId -> {
-            if (events.drawBoolean(0.1)) {
+            if (isOptional && events.drawBoolean(0.2)) {
                 submitLater(new MetadataCommand.Cancel(repairId, Administrator.CANCEL_REASON));
             }
             if (!isApplied && events.drawBoolean(0.9)) {
