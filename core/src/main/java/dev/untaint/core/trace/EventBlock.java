@@ -90,6 +90,10 @@ final class EventBlock {
         return (int) (events[index * STRIDE + HEADER] >>> Byte.SIZE);
     }
 
+    boolean isSurvivingOperation(int index) {
+        return getKind(index) == Kind.APPLY && getRemovalEpoch(index) == FoldState.SURVIVES;
+    }
+
     FeedItem.OperationCall getOperationCall(int index) {
         return getApplication(index).call();
     }

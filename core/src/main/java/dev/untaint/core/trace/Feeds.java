@@ -1,5 +1,7 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,19 @@ final class Feeds {
             effects.addresses.add(effectItems.add(item, item.length));
             effectCount++;
         });
+    }
+
+    /** Visits all effects, shard by shard, until {@code visitor} returns false. */
+    void visitEffects(BiPredicate<ShardInfo, FeedItem.MemberEffect> visitor) {
+        for (ShardInfo shard : context.topology.getShards()) {
+            ShardEffects effects = effectsByShard.get(shard.id());
+            for (int index = 0; effects != null && index < effects.addresses.size(); index++) {
+                FeedItem item = ChunkWriter.ITEM_CODEC.decode(effectItems.getBytes(effects.addresses.getLong(index)));
+                if (!visitor.test(shard, (FeedItem.MemberEffect) item)) {
+                    return;
+                }
+            }
+        }
     }
 
     long getEffectCount() {

@@ -35,6 +35,10 @@ final class FieldTable {
         return fields.getRowCount();
     }
 
+    int getKeyCount() {
+        return keys.getRowCount();
+    }
+
     int findKey(long keyTerm, long serviceHash, byte[] key) {
         return keys.find(keyTerm, serviceHash, key);
     }

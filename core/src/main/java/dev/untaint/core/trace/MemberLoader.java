@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -38,6 +39,12 @@ final class MemberLoader {
 
     long getFirstWriteOffset() {
         return firstWriteOffset;
+    }
+
+    BitSet getWrittenShardIds() {
+        BitSet shardIds = new BitSet();
+        tasks.forEach(task -> shardIds.or(task.writtenShardIds));
+        return shardIds;
     }
 
     /** Loads the members with the sorted {@code requestIds}. Returns the work done. */
@@ -87,6 +94,7 @@ final class MemberLoader {
     private static final class Task {
         final Candidates children = new Candidates();
         final EffectBuffer effects = new EffectBuffer();
+        final BitSet writtenShardIds = new BitSet();
         final LongArrayList writeOffsets = new LongArrayList();
         final IntArrayList partitionIndexes = new IntArrayList();
 
@@ -131,6 +139,7 @@ final class MemberLoader {
                 // An unknown shard fails here, with its id in the message.
                 long serviceHash = context.getServiceHash(
                         context.topology.getShard(reader.getShardId()).id());
+                writtenShardIds.set(reader.getShardId());
                 writeOffsets.add(offset);
                 partitionIndexes.add(Partitions.getIndex(Terms.ofKey(serviceHash, step.getKey())));
             }

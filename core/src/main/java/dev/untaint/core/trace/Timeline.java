@@ -133,8 +133,7 @@ final class Timeline {
         for (int blockIndex = findBlock(fromOffset); blockIndex < blocks.size(); blockIndex++) {
             EventBlock block = blocks.get(blockIndex);
             for (int index = block.findIndex(fromOffset); index < block.size(); index++) {
-                if (block.getKind(index) == EventBlock.Kind.APPLY
-                        && block.getRemovalEpoch(index) == FoldState.SURVIVES) {
+                if (block.isSurvivingOperation(index)) {
                     if (byteCount >= maxBytes && block.getOffset(index) != lastOffset) {
                         return block.getOffset(index);
                     }

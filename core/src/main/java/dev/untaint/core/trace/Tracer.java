@@ -3,6 +3,7 @@ package dev.untaint.core.trace;
 import dev.untaint.core.cluster.Background;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayDeque;
@@ -32,9 +33,9 @@ public final class Tracer {
 
     final TraceContext context;
     final Partitions partitions;
+    final Feeds feeds;
 
     private final Workers workers;
-    private final Feeds feeds;
     private final MemberLoader memberLoader;
     private final MarkedSearch markedSearch;
     private final TailScan tailScan;
@@ -46,15 +47,30 @@ public final class Tracer {
 
     /** Creates a tracer that refuses a closure that needs more than {@code maxBytes}. A frozen job is never refused. */
     public Tracer(TraceJob job, History history, Topology topology, Background background, long maxBytes) {
+        this(job, history, topology, new Workers(background), maxBytes);
+    }
+
+    private Tracer(TraceJob job, History history, Topology topology, Workers workers, long maxBytes) {
         this.maxBytes = maxBytes;
+        this.workers = workers;
         context = new TraceContext(job, history, topology);
-        workers = new Workers(background);
         partitions = new Partitions(context, workers);
         feeds = new Feeds(context, workers, partitions);
         memberLoader = new MemberLoader(context, workers, partitions, feeds);
         markedSearch = new MarkedSearch(context);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
+    }
+
+    /** Returns an idle tracer with the fields and effects of {@code closure}, computed on the calling thread. */
+    static Tracer rebuild(History history, Topology topology, Closure closure, List<Closure> earlierClosures) {
+        TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
+        Tracer tracer = new Tracer(job, history, topology, new Workers(null), Long.MAX_VALUE);
+        List<MemberBatch> batches = closure.batches();
+        while (!tracer.advance(new TraceInput(closure.endOffset(), 0, batches, List.of(), List.of())).idle()) {
+            batches = List.of();
+        }
+        return tracer;
     }
 
     /**
@@ -84,6 +100,11 @@ public final class Tracer {
     /** Returns an estimate of the memory that the tracer and its members use. */
     public long getAllocatedBytes() {
         return context.members.getAllocatedBytes() + partitions.getAllocatedBytes() + feeds.getAllocatedBytes();
+    }
+
+    /** Returns the shards on which members wrote. */
+    BitSet getWrittenShardIds() {
+        return memberLoader.getWrittenShardIds();
     }
 
     private boolean isIdle(TraceInput input) {

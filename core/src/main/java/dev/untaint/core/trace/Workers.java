@@ -2,24 +2,26 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.Background;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of a phase, in parallel if they are worth the hand-off to other threads. */
 final class Workers {
     /** One unit of work is about one lookup or record read. Less than this takes about as long as waking a thread. */
     private static final long MIN_PARALLEL_WORK = 256;
 
-    private final Background background;
+    private final @Nullable Background background;
 
-    Workers(Background background) {
+    /** Without {@code background}, all tasks run on the calling thread, which may then be any thread. */
+    Workers(@Nullable Background background) {
         this.background = background;
     }
 
     int getParallelism() {
-        return background.getParallelism();
+        return background == null ? 1 : background.getParallelism();
     }
 
     void runTasks(int taskCount, long estimatedWork, IntConsumer task) {
-        if (taskCount > 1 && estimatedWork >= MIN_PARALLEL_WORK) {
+        if (background != null && taskCount > 1 && estimatedWork >= MIN_PARALLEL_WORK) {
             background.runParallel(taskCount, task);
         } else {
             for (int index = 0; index < taskCount; index++) {

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Executes steps and compensations as shards do, and appends their records. Shard i is the only shard of service i. */
+/** Executes steps and compensations as shards do, and appends their records. By default, each service has one shard. */
 final class TestCluster {
     static final String ATTACKER = "attacker";
     static final String USER = "user";
@@ -45,15 +45,14 @@ final class TestCluster {
     private final Map<KeyId, Map<String, FeedItem.Compensation>> pendingCompensations = new LinkedHashMap<>();
 
     TestCluster(int groupCount, int shardCount) {
-        topology = new Topology(
-                groupCount,
-                IntStream.range(0, shardCount)
-                        .mapToObj(id -> new ShardInfo(id, "service" + id, 0, id % groupCount))
-                        .toList());
-        histories = IntStream.range(0, groupCount)
-                .mapToObj(_ -> new MemoryHistory(() -> topology))
-                .toList();
-        positions = new long[shardCount];
+        this(new Topology(groupCount,
+                IntStream.range(0, shardCount).mapToObj(id -> new ShardInfo(id, "service" + id, 0, id % groupCount)).toList()));
+    }
+
+    TestCluster(Topology topology) {
+        this.topology = topology;
+        histories = IntStream.range(0, topology.getGroupCount()).mapToObj(_ -> new MemoryHistory(() -> topology)).toList();
+        positions = new long[topology.getShards().size()];
     }
 
     /** The service-defined operation, whose result depends on the order of its arguments. */

@@ -122,6 +122,11 @@ final class TestRun {
         return run;
     }
 
+    ClosurePreview createPreview(int group) {
+        return new ClosurePreview(
+                cluster.histories.get(group), cluster.topology, getClosures().get(group), cluster.getClosures(group, epoch - 1));
+    }
+
     TestRun runRound() {
         groups.forEach(group -> group.endOffset = group.history.getEndOffset());
         return settle();

@@ -13,6 +13,9 @@ import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import dev.untaint.core.record.Value;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -61,6 +64,7 @@ class TracerPropertyTest {
             run.runRound();
             assertConsistent(cluster, run);
             assertSameFeeds(cluster, run, run.createFrozen(background).settle());
+            assertPreviewMatchesFeeds(cluster, run);
             cluster.commit(run);
             workload.removeMembers(run.getClosures().getFirst());
             workload.runSteps(random.nextInt(stepCount / 4));
@@ -121,6 +125,20 @@ class TracerPropertyTest {
             assertThat(frozen.getFeed(shard.id()).compensationsByKey)
                     .isEqualTo(live.getFeed(shard.id()).compensationsByKey);
             assertThat(frozen.getFeed(shard.id()).effects).isEqualTo(live.getFeed(shard.id()).effects);
+        }
+    }
+
+    private static void assertPreviewMatchesFeeds(TestCluster cluster, TestRun run) {
+        for (int group = 0; group < run.groups.size(); group++) {
+            List<FeedItem.Compensation> compensations = new ArrayList<>();
+            run.createPreview(group).visitFields(field -> {
+                TestCluster.Cell cell = cluster.getFields(field.shard().id(), field.key()).get(field.field());
+                assertThat(field.currentValue()).isEqualTo(cell == null ? Value.ABSENT : cell.value());
+                return field.compensation() == null || compensations.add(field.compensation());
+            });
+            assertThat(new HashSet<>(compensations)).isEqualTo(run.groups.get(group).shardIds.stream()
+                    .flatMap(shardId -> run.getFeed(shardId).getCompensations().stream())
+                    .collect(Collectors.toSet()));
         }
     }
 

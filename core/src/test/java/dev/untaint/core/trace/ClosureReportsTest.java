@@ -1,0 +1,104 @@
+package dev.untaint.core.trace;
+
+import static dev.untaint.core.trace.TestCluster.ATTACKER;
+import static dev.untaint.core.trace.TestCluster.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.untaint.core.record.QueryRead;
+import dev.untaint.core.record.QueryReads;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.FeedItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The exposed queries and the preview of a closure. */
+class ClosureReportsTest {
+    private final TestCluster cluster = new TestCluster(1, 1);
+    private final List<QueryRead> reads = new ArrayList<>();
+    private final List<String> exposedPrincipals = new ArrayList<>();
+
+    /** Each query has its own principal, which names it. It reads twice, and must be reported once. */
+    private void runQuery(String principal, Consumer<StepBuilder> body) {
+        RequestInfo request = cluster.createRequest(principal);
+        StepBuilder step = cluster.startStep(request, 0, "key");
+        body.accept(step);
+        QueryRead read = new QueryRead(request.id(), principal, cluster.closures.size(), "key", cluster.getPosition(0), step.ops);
+        reads.addAll(List.of(read, read));
+    }
+
+    private boolean findExposed(TestRun run, long lostCount) {
+        cluster.append(0, new StreamRecord.QueryBatch(QueryReads.encode(reads), lostCount));
+        Closure closure = run.getClosures().getFirst();
+        return ExposedQueries.find(cluster.histories.getFirst(), cluster.topology, closure,
+                cluster.getClosures(0, closure.epoch() - 1), (_, principal) -> exposedPrincipals.add(principal));
+    }
+
+    @Test
+    void onlyQueriesWithDifferingObservationsAreExposed() {
+        cluster.runRequest(USER, 0, "key", step -> step.set("price", 10).set("stock", 3));
+        runQuery("before", step -> step.get("price").getAll());
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("price", 1).set("stock", 3));
+        runQuery("get", step -> step.get("price"));
+        runQuery("unchanged field", step -> step.get("stock").get("other"));
+        runQuery("same result", step -> step.atLeast("price", 1));
+        runQuery("at_least", step -> step.atLeast("price", 5));
+        runQuery("get_all", StepBuilder::getAll);
+        cluster.runRequest(USER, 0, "key", step -> step.set("price", 11));
+        runQuery("corrected", step -> step.get("price").getAll());
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.apply("stock", 1));
+        runQuery("lost operation", step -> step.atLeast("stock", -5));
+        TestRun run = TestRun.traceAttacker(cluster);
+        runQuery("before the commit", step -> step.get("stock"));
+        cluster.commit(run);
+        runQuery("after the commit", step -> step.get("stock"));
+        assertThat(findExposed(run, 0)).isTrue();
+        assertThat(exposedPrincipals).containsExactly("get", "at_least", "get_all", "lost operation", "before the commit");
+    }
+
+    @Test
+    void laterRepairIgnoresValuesThatOnlyAnEarlierOneCorrupted() {
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("first", 1));
+        cluster.runRequest("second", 0, "key", step -> step.set("second", 1));
+        runQuery("first", step -> step.get("first"));
+        cluster.commit(TestRun.traceAttacker(cluster));
+        runQuery("second", StepBuilder::getAll);
+        TestRun run = TestRun.create(cluster, cluster.selectPrincipal("second"), TestBackground.SEQUENTIAL).runRound();
+        assertThat(findExposed(run, 0)).isTrue();
+        assertThat(exposedPrincipals).containsExactly("second");
+    }
+
+    @Test
+    void lostReadsMakeTheResultIncomplete() {
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("price", 1));
+        runQuery("get", step -> step.get("price"));
+        assertThat(findExposed(TestRun.traceAttacker(cluster), 1)).isFalse();
+        assertThat(exposedPrincipals).containsExactly("get");
+    }
+
+    @Test
+    void previewHasFieldsEffectsAndTaintedCounts() {
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("rate", 9).set("note", 1));
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.get("rate"));
+        RequestInfo payout = cluster.runRequest(USER, 0, "key", step -> step.get("rate").get("rate").emit());
+        cluster.runRequest(USER, 0, "key", StepBuilder::getAll);
+        cluster.runRequest(USER, 0, "key", step -> step.set("rate", 2));
+        ClosurePreview preview = TestRun.traceAttacker(cluster).createPreview(0);
+        List<ClosurePreview.Field> fields = new ArrayList<>();
+        preview.visitFields(fields::add);
+        assertThat(fields)
+                .extracting(ClosurePreview.Field::field, ClosurePreview.Field::currentValue, ClosurePreview.Field::compensation,
+                        ClosurePreview.Field::taintedRequests)
+                .containsExactlyInAnyOrder(
+                        tuple("rate", new Value.Int(2), null, 2L),
+                        tuple("note", new Value.Int(1), new FeedItem.Compensation("key", "note", 1, Value.ABSENT, List.of()), 1L));
+        List<Long> emitterIds = new ArrayList<>();
+        preview.visitEffects((_, effect) -> emitterIds.add(effect.requestId()));
+        assertThat(emitterIds).containsExactly(payout.id());
+    }
+}

@@ -1,0 +1,207 @@
+package dev.untaint.core.trace;
+
+import static dev.untaint.core.trace.TestCluster.ATTACKER;
+import static dev.untaint.core.trace.TestCluster.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Small histories with exactly one right closure, and the behaviour of feeds and refusals. */
+class TracerTest {
+    private final TestCluster cluster = new TestCluster(1, 2);
+
+    private RequestInfo runAttack(Consumer<StepBuilder> body) {
+        return cluster.runRequest(ATTACKER, 0, "key", body);
+    }
+
+    private RequestInfo runUser(Consumer<StepBuilder> body) {
+        return cluster.runRequest(USER, 0, "key", body);
+    }
+
+    private TestRun traceLimited(Selector selector, long coveredFromMillis, long maxMembers, long maxBytes) {
+        return TestRun.createLimited(cluster, selector, TestBackground.SEQUENTIAL, coveredFromMillis, maxMembers, maxBytes).runRound();
+    }
+
+    @Test
+    void onlyDifferingObservationsJoin() {
+        runUser(step -> step.set("balance", 10).set("name", 1));
+        RequestInfo attack = runAttack(step -> step.add("balance", 100).set("name", 1));
+        runUser(step -> step.atLeast("balance", 5).add("balance", -5).get("name").get("other"));
+        RequestInfo spender = runUser(step -> step.atLeast("balance", 50).add("balance", -50));
+        runUser(step -> step.add("balance", 1));
+        TestRun run = TestRun.traceAttacker(cluster);
+        assertThat(run.getMemberIds()).containsExactly(attack.id(), spender.id());
+        assertThat(run.getMembers(0).causes()).containsExactly(MemberBatch.MARKED, attack.id());
+        assertThat(run.getFeed(0).getCompensations())
+                .containsExactly(new FeedItem.Compensation("key", "balance", 5, new Value.Int(6), List.of()));
+        assertThat(run.getOutput().firstOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void stepThatReadsItsOwnWriteSurvives() {
+        RequestInfo attack = runAttack(step -> step.set("rate", 9));
+        runUser(step -> step.set("rate", 2).get("rate").getAll());
+        TestRun run = TestRun.traceAttacker(cluster);
+        assertThat(run.getMemberIds()).containsExactly(attack.id());
+        assertThat(run.getOutput().shardsWithWork()).isEmpty();
+    }
+
+    @Test
+    void addThatWouldNotApplyJoins() {
+        runUser(step -> step.set("large", Long.MAX_VALUE).put("text", new Value.Bytes(new byte[1])));
+        runAttack(step -> step.set("large", 0).set("text", 0));
+        runUser(step -> step.add("large", -1));
+        RequestInfo overflow = runUser(step -> step.add("large", 2));
+        RequestInfo wrongType = runUser(step -> step.add("text", 1));
+        assertThat(TestRun.traceAttacker(cluster).getMemberIds()).hasSize(3).endsWith(overflow.id(), wrongType.id());
+    }
+
+    @Test
+    void writesThatCancelOutInTimeOrderTaintNoLaterReader() {
+        RequestInfo attack = runAttack(step -> step.add("stock", 5).set("order", 1));
+        RequestInfo refund = cluster.createRequest(USER);
+        cluster.runStep(refund, 0, "key", step -> step.get("order"));
+        cluster.runStep(refund, 0, "key", step -> step.add("stock", -5));
+        runUser(step -> step.add("stock", 1));
+        runUser(step -> step.get("stock"));
+        assertThat(TestRun.traceAttacker(cluster).getMemberIds()).containsExactly(attack.id(), refund.id());
+    }
+
+    @Test
+    void undeliveredChildIsMarkedWithoutItsSender() {
+        List<RequestInfo> children = new ArrayList<>();
+        runAttack(step -> children.add(step.set("field", 1).send()));
+        long childId = children.getFirst().id();
+        for (Selector selector : List.of(
+                new Selector(ATTACKER, Ids.getTimeMillis(childId), Long.MAX_VALUE, null, null),
+                new Selector(null, 0, Long.MAX_VALUE, new long[] {childId, cluster.createId()}, null))) {
+            TestRun run = TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
+            assertThat(run.getMemberIds()).containsExactly(childId);
+            assertThat(run.getOutput().counts()).isEqualTo(new TraceCounts(1, 1, 0, 0));
+        }
+    }
+
+    @Test
+    void feedCoalescesChangesAndWithdrawsCleanField() {
+        runAttack(step -> step.add("counter", 7));
+        TestRun run = TestRun.traceAttacker(cluster);
+        run.feedsEnabled = false;
+        for (int round = 0; round < 100; round++) {
+            runUser(step -> step.add("counter", 1));
+            assertThat(run.runRound().getOutput().unsentFeeds()).containsExactly(0);
+        }
+        run.feedsEnabled = true;
+        assertThat(run.settle().findCleanValue(0, "key", "counter")).isEqualTo(new Value.Int(100));
+        assertThat(run.getFeed(0).itemCount).isEqualTo(2);
+        runUser(step -> step.set("counter", 3));
+        assertThat(run.runRound().getFeed(0).getCompensations()).isEmpty();
+    }
+
+    @Test
+    void longListOfOperationsIsSentOnceAndInParts() {
+        runAttack(step -> step.apply("list", 1));
+        TestRun run = TestRun.traceAttacker(cluster);
+        for (int round = 0; round < 10; round++) {
+            IntStream.range(0, 3_000).forEach(index -> runUser(step -> step.apply("list", index)));
+            run.runRound();
+        }
+        assertThat(run.getFeed(0).operationCount).isEqualTo(30_000);
+        assertThat(run.getFeed(0).itemCount).isGreaterThan(20);
+        cluster.commit(run);
+        OracleCheck.assertVerified(cluster);
+    }
+
+    @Test
+    void restartedFeedOmitsResolvedEffects() {
+        LongArrayList effectIds = new LongArrayList();
+        RequestInfo attack = runAttack(step -> effectIds.addAll(LongArrayList.of(step.emit(), step.emit())));
+        TestRun run = TestRun.traceAttacker(cluster);
+        cluster.commit(run);
+        cluster.append(0, new StreamRecord.EffectResolved(1, effectIds.getLong(0), attack.id(), "email", new byte[0], EffectStatus.CANCELLED));
+        run.groups.getFirst().repairEndOffset = cluster.histories.getFirst().getEndOffset();
+        run.restartFeed(0);
+        assertThat(run.settle().getFeed(0).effects).isEqualTo(Map.of(effectIds.getLong(1), attack.id()));
+    }
+
+    @Test
+    void compensationFollowsKeyToAnotherShard() {
+        Topology topology = new Topology(1, List.of(new ShardInfo(0, "ledger", 0, 0), new ShardInfo(1, "ledger", 1, 0)));
+        TestCluster moved = new TestCluster(topology);
+        moved.runRequest(ATTACKER, 0, "key", step -> step.add("balance", 7));
+        TestRun run = TestRun.traceAttacker(moved);
+        moved.getFields(1, "key").putAll(moved.getFields(0, "key"));
+        moved.runRequest(USER, 1, "key", step -> step.add("balance", 1));
+        assertThat(run.runRound().getFeed(0).getCompensations()).isEmpty();
+        assertThat(run.findCleanValue(1, "key", "balance")).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void selectorBeforeRetentionIsRefusedWithTheCoveredTime() {
+        RequestInfo old = runAttack(step -> step.set("field", 1));
+        long coveredMillis = Instant.parse("2026-02-03T04:05:06Z").toEpochMilli();
+        cluster.timeMillis = coveredMillis;
+        RequestInfo recent = runAttack(step -> step.set("field", 2));
+        for (Selector selector : List.of(
+                cluster.selectPrincipal(ATTACKER), new Selector(null, 0, Long.MAX_VALUE, new long[] {old.id()}, null))) {
+            assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE).getOutput().refusal())
+                    .contains("retention", "2026-02-03T04:05:06Z");
+        }
+        for (Selector selector : List.of(
+                new Selector(ATTACKER, coveredMillis, Long.MAX_VALUE, null, null),
+                new Selector(null, 0, Long.MAX_VALUE, new long[] {recent.id()}, null))) {
+            TestRun run = traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE);
+            assertThat(run.getOutput().refusal()).isEmpty();
+            assertThat(run.getMemberIds()).containsExactly(recent.id());
+        }
+    }
+
+    @Test
+    void memberBeforeRetentionIsRefusedById() {
+        RequestInfo old = cluster.createRequest(USER);
+        long coveredMillis = ++cluster.timeMillis;
+        runAttack(step -> step.set("field", 1));
+        cluster.runStep(old, 0, "key", step -> step.get("field"));
+        Selector selector = new Selector(ATTACKER, coveredMillis, Long.MAX_VALUE, null, null);
+        assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE).getOutput().refusal())
+                .contains(Ids.formatRequestId(old.id()), Instant.ofEpochMilli(coveredMillis).toString());
+    }
+
+    @Test
+    void closurePastItsLimitsIsRefused() {
+        IntStream.range(0, 100).forEach(index -> runAttack(step -> step.put("field" + index, new Value.Bytes(new byte[1]))));
+        Selector selector = cluster.selectPrincipal(ATTACKER);
+        assertThat(traceLimited(selector, 0, 100, Long.MAX_VALUE).getOutput().idle()).isTrue();
+        assertThat(traceLimited(selector, 0, 99, Long.MAX_VALUE).getOutput().refusal()).contains("maximum closure size of 99");
+        TraceOutput output = traceLimited(selector, 0, 100, 8_000).getOutput();
+        assertThat(output.refusal()).contains("memory budget");
+        assertThat(output.idle()).isFalse();
+    }
+
+    @Test
+    void valuesLargerThanAChunkAreRestored() {
+        Value large = new Value.Bytes(new byte[300_000]);
+        runUser(step -> step.put("first", large).put("second", large));
+        runAttack(step -> step.set("first", 1).set("second", 1).set("third", 1));
+        assertThat(TestRun.traceAttacker(cluster).getFeed(0).getCompensations())
+                .extracting(FeedItem.Compensation::base)
+                .containsExactly(large, large, Value.ABSENT);
+    }
+}
