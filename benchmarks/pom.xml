@@ -30,6 +30,10 @@
       <artifactId>untaint-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-history</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

@@ -133,7 +133,9 @@ public final class ClosurePreview {
         public void visit(EventBlock record, FoldState before, FoldState after) {
             countScans(record.fromOffset, before);
             long requestId = record.getRequestId(0);
-            if (before.isTainted() && isTaintedMember(requestId) && record.observesDifference(0, record.size(), before)) {
+            if (before.isTainted()
+                    && isTaintedMember(requestId)
+                    && record.observesDifference(0, record.size(), before)) {
                 readerIds.add(requestId);
             }
             shardId = record.lastShardId;
@@ -163,10 +165,16 @@ public final class ClosurePreview {
         Field createField(FieldName name, FoldState state) {
             long expectedVersion = state.getReal() instanceof Value.Absent ? 0 : version;
             FeedItem.Compensation compensation = state.isDirty()
-                    ? new FeedItem.Compensation(name.getKey(), name.getField(), expectedVersion, state.getClean(), operations)
+                    ? new FeedItem.Compensation(
+                            name.getKey(), name.getField(), expectedVersion, state.getClean(), operations)
                     : null;
-            return new Field(context.topology.getShard(shardId), name.getKey(), name.getField(), state.getReal(),
-                    compensation, getTaintedCount());
+            return new Field(
+                    context.topology.getShard(shardId),
+                    name.getKey(),
+                    name.getField(),
+                    state.getReal(),
+                    compensation,
+                    getTaintedCount());
         }
 
         private int countScansBefore(long offset) {

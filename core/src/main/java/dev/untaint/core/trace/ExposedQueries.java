@@ -71,7 +71,8 @@ public final class ExposedQueries {
         if (closure.firstOffset() < history.getStartOffset()) {
             return false;
         }
-        ExposedQueries search = new ExposedQueries(Tracer.rebuild(history, topology, closure, earlierClosures), visitor);
+        ExposedQueries search =
+                new ExposedQueries(Tracer.rebuild(history, topology, closure, earlierClosures), visitor);
         if (!search.openShardIds.isEmpty()) {
             history.scanQueryBatches(closure.firstOffset(), history.getEndOffset(), search::checkBatch);
         }
@@ -118,7 +119,9 @@ public final class ExposedQueries {
             return false;
         }
         DirtyVersions versions = getVersions(new CacheKey(table, row));
-        return op instanceof Op.AtLeast atLeast ? versions.changesAtLeast(position, atLeast) : versions.isDirty(position);
+        return op instanceof Op.AtLeast atLeast
+                ? versions.changesAtLeast(position, atLeast)
+                : versions.isDirty(position);
     }
 
     private DirtyVersions getVersions(CacheKey key) {
@@ -126,7 +129,8 @@ public final class ExposedQueries {
         if (versions == null) {
             versions = key.row < 0 ? loadKey(key.table, ~key.row) : loadField(key.table, key.row);
             while (cachedVersionCount > MAX_CACHED_VERSIONS) {
-                cachedVersionCount -= ENTRY_VERSIONS + cache.pollFirstEntry().getValue().size();
+                cachedVersionCount -=
+                        ENTRY_VERSIONS + cache.pollFirstEntry().getValue().size();
             }
             cachedVersionCount += ENTRY_VERSIONS + versions.size();
         }

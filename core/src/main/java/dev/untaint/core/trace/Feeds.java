@@ -1,13 +1,13 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

@@ -67,7 +67,8 @@ public final class Tracer {
         TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
         Tracer tracer = new Tracer(job, history, topology, new Workers(null), Long.MAX_VALUE);
         List<MemberBatch> batches = closure.batches();
-        while (!tracer.advance(new TraceInput(closure.endOffset(), 0, batches, List.of(), List.of())).idle()) {
+        while (!tracer.advance(new TraceInput(closure.endOffset(), 0, batches, List.of(), List.of()))
+                .idle()) {
             batches = List.of();
         }
         return tracer;

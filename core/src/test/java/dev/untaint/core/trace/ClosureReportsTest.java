@@ -28,15 +28,20 @@ class ClosureReportsTest {
         RequestInfo request = cluster.createRequest(principal);
         StepBuilder step = cluster.startStep(request, 0, "key");
         body.accept(step);
-        QueryRead read = new QueryRead(request.id(), principal, cluster.closures.size(), "key", cluster.getPosition(0), step.ops);
+        QueryRead read = new QueryRead(
+                request.id(), principal, cluster.closures.size(), "key", cluster.getPosition(0), step.ops);
         reads.addAll(List.of(read, read));
     }
 
     private boolean findExposed(TestRun run, long lostCount) {
         cluster.append(0, new StreamRecord.QueryBatch(QueryReads.encode(reads), lostCount));
         Closure closure = run.getClosures().getFirst();
-        return ExposedQueries.find(cluster.histories.getFirst(), cluster.topology, closure,
-                cluster.getClosures(0, closure.epoch() - 1), (_, principal) -> exposedPrincipals.add(principal));
+        return ExposedQueries.find(
+                cluster.histories.getFirst(),
+                cluster.topology,
+                closure,
+                cluster.getClosures(0, closure.epoch() - 1),
+                (_, principal) -> exposedPrincipals.add(principal));
     }
 
     @Test
@@ -58,7 +63,8 @@ class ClosureReportsTest {
         cluster.commit(run);
         runQuery("after the commit", step -> step.get("stock"));
         assertThat(findExposed(run, 0)).isTrue();
-        assertThat(exposedPrincipals).containsExactly("get", "at_least", "get_all", "lost operation", "before the commit");
+        assertThat(exposedPrincipals)
+                .containsExactly("get", "at_least", "get_all", "lost operation", "before the commit");
     }
 
     @Test
@@ -68,7 +74,8 @@ class ClosureReportsTest {
         runQuery("first", step -> step.get("first"));
         cluster.commit(TestRun.traceAttacker(cluster));
         runQuery("second", StepBuilder::getAll);
-        TestRun run = TestRun.create(cluster, cluster.selectPrincipal("second"), TestBackground.SEQUENTIAL).runRound();
+        TestRun run = TestRun.create(cluster, cluster.selectPrincipal("second"), TestBackground.SEQUENTIAL)
+                .runRound();
         assertThat(findExposed(run, 0)).isTrue();
         assertThat(exposedPrincipals).containsExactly("second");
     }
@@ -85,18 +92,26 @@ class ClosureReportsTest {
     void previewHasFieldsEffectsAndTaintedCounts() {
         cluster.runRequest(ATTACKER, 0, "key", step -> step.set("rate", 9).set("note", 1));
         cluster.runRequest(ATTACKER, 0, "key", step -> step.get("rate"));
-        RequestInfo payout = cluster.runRequest(USER, 0, "key", step -> step.get("rate").get("rate").emit());
+        RequestInfo payout = cluster.runRequest(
+                USER, 0, "key", step -> step.get("rate").get("rate").emit());
         cluster.runRequest(USER, 0, "key", StepBuilder::getAll);
         cluster.runRequest(USER, 0, "key", step -> step.set("rate", 2));
         ClosurePreview preview = TestRun.traceAttacker(cluster).createPreview(0);
         List<ClosurePreview.Field> fields = new ArrayList<>();
         preview.visitFields(fields::add);
         assertThat(fields)
-                .extracting(ClosurePreview.Field::field, ClosurePreview.Field::currentValue, ClosurePreview.Field::compensation,
+                .extracting(
+                        ClosurePreview.Field::field,
+                        ClosurePreview.Field::currentValue,
+                        ClosurePreview.Field::compensation,
                         ClosurePreview.Field::taintedRequests)
                 .containsExactlyInAnyOrder(
                         tuple("rate", new Value.Int(2), null, 2L),
-                        tuple("note", new Value.Int(1), new FeedItem.Compensation("key", "note", 1, Value.ABSENT, List.of()), 1L));
+                        tuple(
+                                "note",
+                                new Value.Int(1),
+                                new FeedItem.Compensation("key", "note", 1, Value.ABSENT, List.of()),
+                                1L));
         List<Long> emitterIds = new ArrayList<>();
         preview.visitEffects((_, effect) -> emitterIds.add(effect.requestId()));
         assertThat(emitterIds).containsExactly(payout.id());

@@ -45,13 +45,18 @@ final class TestCluster {
     private final Map<KeyId, Map<String, FeedItem.Compensation>> pendingCompensations = new LinkedHashMap<>();
 
     TestCluster(int groupCount, int shardCount) {
-        this(new Topology(groupCount,
-                IntStream.range(0, shardCount).mapToObj(id -> new ShardInfo(id, "service" + id, 0, id % groupCount)).toList()));
+        this(new Topology(
+                groupCount,
+                IntStream.range(0, shardCount)
+                        .mapToObj(id -> new ShardInfo(id, "service" + id, 0, id % groupCount))
+                        .toList()));
     }
 
     TestCluster(Topology topology) {
         this.topology = topology;
-        histories = IntStream.range(0, topology.getGroupCount()).mapToObj(_ -> new MemoryHistory(() -> topology)).toList();
+        histories = IntStream.range(0, topology.getGroupCount())
+                .mapToObj(_ -> new MemoryHistory(() -> topology))
+                .toList();
         positions = new long[topology.getShards().size()];
     }
 

@@ -124,7 +124,10 @@ final class TestRun {
 
     ClosurePreview createPreview(int group) {
         return new ClosurePreview(
-                cluster.histories.get(group), cluster.topology, getClosures().get(group), cluster.getClosures(group, epoch - 1));
+                cluster.histories.get(group),
+                cluster.topology,
+                getClosures().get(group),
+                cluster.getClosures(group, epoch - 1));
     }
 
     TestRun runRound() {

@@ -7,18 +7,18 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.HashSet;
-import java.util.stream.Collectors;
-import dev.untaint.core.record.Value;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,13 +132,15 @@ class TracerPropertyTest {
         for (int group = 0; group < run.groups.size(); group++) {
             List<FeedItem.Compensation> compensations = new ArrayList<>();
             run.createPreview(group).visitFields(field -> {
-                TestCluster.Cell cell = cluster.getFields(field.shard().id(), field.key()).get(field.field());
+                TestCluster.Cell cell =
+                        cluster.getFields(field.shard().id(), field.key()).get(field.field());
                 assertThat(field.currentValue()).isEqualTo(cell == null ? Value.ABSENT : cell.value());
                 return field.compensation() == null || compensations.add(field.compensation());
             });
-            assertThat(new HashSet<>(compensations)).isEqualTo(run.groups.get(group).shardIds.stream()
-                    .flatMap(shardId -> run.getFeed(shardId).getCompensations().stream())
-                    .collect(Collectors.toSet()));
+            assertThat(new HashSet<>(compensations))
+                    .isEqualTo(run.groups.get(group).shardIds.stream()
+                            .flatMap(shardId -> run.getFeed(shardId).getCompensations().stream())
+                            .collect(Collectors.toSet()));
         }
     }
 

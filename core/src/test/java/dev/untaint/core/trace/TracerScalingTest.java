@@ -24,14 +24,18 @@ class TracerScalingTest {
         cluster.runRequest(ATTACKER, 0, "seller", step -> step.set("rate", 9));
         cluster.runRequest(USER, 0, "seller", step -> step.get("rate").add("balance", 9));
         long accessCount = TestRun.traceAttacker(cluster).accessCount.get();
-        repeat(10_000, _ -> cluster.runRequest(USER, 0, "seller", step -> step.get("address").add("visits", 1)));
+        repeat(
+                10_000,
+                _ -> cluster.runRequest(
+                        USER, 0, "seller", step -> step.get("address").add("visits", 1)));
         assertThat(TestRun.traceAttacker(cluster).accessCount).hasValue(accessCount);
     }
 
     @Test
     void unchangedFieldOfRewrittenConfigurationIsNotFolded() {
         cluster.runRequest(USER, 0, "configuration", step -> step.set("hot", 1).set("rare", 1));
-        cluster.runRequest(ATTACKER, 0, "configuration", step -> step.set("hot", 1).set("rare", 2));
+        cluster.runRequest(
+                ATTACKER, 0, "configuration", step -> step.set("hot", 1).set("rare", 2));
         repeat(10_000, _ -> cluster.runRequest(USER, 0, "configuration", step -> step.get("hot")));
         assertThat(TestRun.traceAttacker(cluster).accessCount).hasValueLessThan(50);
     }
@@ -39,7 +43,10 @@ class TracerScalingTest {
     @Test
     void chainOnOneFieldIsLinear() {
         cluster.runRequest(ATTACKER, 0, "key", step -> step.set("link", -1));
-        repeat(LINK_COUNT, link -> cluster.runRequest(USER, 0, "key", step -> step.get("link").set("link", link)));
+        repeat(
+                LINK_COUNT,
+                link -> cluster.runRequest(
+                        USER, 0, "key", step -> step.get("link").set("link", link)));
         assertClosure(LINK_COUNT + 1, 8L * LINK_COUNT);
     }
 
@@ -51,7 +58,8 @@ class TracerScalingTest {
             cluster.runStep(request, link % 2, "key", step -> step.get("link"));
             cluster.runStep(request, 1 - link % 2, "key", step -> step.set("link", link));
             cluster.runStep(request, 0, "fees", step -> step.add("total", 1));
-            cluster.runRequest(USER, 0, "fees", step -> step.atLeast("total", -1).add("total", 1));
+            cluster.runRequest(
+                    USER, 0, "fees", step -> step.atLeast("total", -1).add("total", 1));
         });
         TestRun run = assertClosure(LINK_COUNT + 1, 25L * LINK_COUNT);
         assertThat(run.findCleanValue(0, "fees", "total")).isEqualTo(new Value.Int(LINK_COUNT));

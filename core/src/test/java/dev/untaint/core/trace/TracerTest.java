@@ -37,14 +37,17 @@ class TracerTest {
     }
 
     private TestRun traceLimited(Selector selector, long coveredFromMillis, long maxMembers, long maxBytes) {
-        return TestRun.createLimited(cluster, selector, TestBackground.SEQUENTIAL, coveredFromMillis, maxMembers, maxBytes).runRound();
+        return TestRun.createLimited(
+                        cluster, selector, TestBackground.SEQUENTIAL, coveredFromMillis, maxMembers, maxBytes)
+                .runRound();
     }
 
     @Test
     void onlyDifferingObservationsJoin() {
         runUser(step -> step.set("balance", 10).set("name", 1));
         RequestInfo attack = runAttack(step -> step.add("balance", 100).set("name", 1));
-        runUser(step -> step.atLeast("balance", 5).add("balance", -5).get("name").get("other"));
+        runUser(step ->
+                step.atLeast("balance", 5).add("balance", -5).get("name").get("other"));
         RequestInfo spender = runUser(step -> step.atLeast("balance", 50).add("balance", -50));
         runUser(step -> step.add("balance", 1));
         TestRun run = TestRun.traceAttacker(cluster);
@@ -93,7 +96,8 @@ class TracerTest {
         for (Selector selector : List.of(
                 new Selector(ATTACKER, Ids.getTimeMillis(childId), Long.MAX_VALUE, null, null),
                 new Selector(null, 0, Long.MAX_VALUE, new long[] {childId, cluster.createId()}, null))) {
-            TestRun run = TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
+            TestRun run =
+                    TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
             assertThat(run.getMemberIds()).containsExactly(childId);
             assertThat(run.getOutput().counts()).isEqualTo(new TraceCounts(1, 1, 0, 0));
         }
@@ -135,7 +139,10 @@ class TracerTest {
         RequestInfo attack = runAttack(step -> effectIds.addAll(LongArrayList.of(step.emit(), step.emit())));
         TestRun run = TestRun.traceAttacker(cluster);
         cluster.commit(run);
-        cluster.append(0, new StreamRecord.EffectResolved(1, effectIds.getLong(0), attack.id(), "email", new byte[0], EffectStatus.CANCELLED));
+        cluster.append(
+                0,
+                new StreamRecord.EffectResolved(
+                        1, effectIds.getLong(0), attack.id(), "email", new byte[0], EffectStatus.CANCELLED));
         run.groups.getFirst().repairEndOffset = cluster.histories.getFirst().getEndOffset();
         run.restartFeed(0);
         assertThat(run.settle().getFeed(0).effects).isEqualTo(Map.of(effectIds.getLong(1), attack.id()));
@@ -143,7 +150,8 @@ class TracerTest {
 
     @Test
     void compensationFollowsKeyToAnotherShard() {
-        Topology topology = new Topology(1, List.of(new ShardInfo(0, "ledger", 0, 0), new ShardInfo(1, "ledger", 1, 0)));
+        Topology topology =
+                new Topology(1, List.of(new ShardInfo(0, "ledger", 0, 0), new ShardInfo(1, "ledger", 1, 0)));
         TestCluster moved = new TestCluster(topology);
         moved.runRequest(ATTACKER, 0, "key", step -> step.add("balance", 7));
         TestRun run = TestRun.traceAttacker(moved);
@@ -160,8 +168,11 @@ class TracerTest {
         cluster.timeMillis = coveredMillis;
         RequestInfo recent = runAttack(step -> step.set("field", 2));
         for (Selector selector : List.of(
-                cluster.selectPrincipal(ATTACKER), new Selector(null, 0, Long.MAX_VALUE, new long[] {old.id()}, null))) {
-            assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE).getOutput().refusal())
+                cluster.selectPrincipal(ATTACKER),
+                new Selector(null, 0, Long.MAX_VALUE, new long[] {old.id()}, null))) {
+            assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE)
+                            .getOutput()
+                            .refusal())
                     .contains("retention", "2026-02-03T04:05:06Z");
         }
         for (Selector selector : List.of(
@@ -180,16 +191,23 @@ class TracerTest {
         runAttack(step -> step.set("field", 1));
         cluster.runStep(old, 0, "key", step -> step.get("field"));
         Selector selector = new Selector(ATTACKER, coveredMillis, Long.MAX_VALUE, null, null);
-        assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE).getOutput().refusal())
-                .contains(Ids.formatRequestId(old.id()), Instant.ofEpochMilli(coveredMillis).toString());
+        assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE)
+                        .getOutput()
+                        .refusal())
+                .contains(
+                        Ids.formatRequestId(old.id()),
+                        Instant.ofEpochMilli(coveredMillis).toString());
     }
 
     @Test
     void closurePastItsLimitsIsRefused() {
-        IntStream.range(0, 100).forEach(index -> runAttack(step -> step.put("field" + index, new Value.Bytes(new byte[1]))));
+        IntStream.range(0, 100)
+                .forEach(index -> runAttack(step -> step.put("field" + index, new Value.Bytes(new byte[1]))));
         Selector selector = cluster.selectPrincipal(ATTACKER);
-        assertThat(traceLimited(selector, 0, 100, Long.MAX_VALUE).getOutput().idle()).isTrue();
-        assertThat(traceLimited(selector, 0, 99, Long.MAX_VALUE).getOutput().refusal()).contains("maximum closure size of 99");
+        assertThat(traceLimited(selector, 0, 100, Long.MAX_VALUE).getOutput().idle())
+                .isTrue();
+        assertThat(traceLimited(selector, 0, 99, Long.MAX_VALUE).getOutput().refusal())
+                .contains("maximum closure size of 99");
         TraceOutput output = traceLimited(selector, 0, 100, 8_000).getOutput();
         assertThat(output.refusal()).contains("memory budget");
         assertThat(output.idle()).isFalse();

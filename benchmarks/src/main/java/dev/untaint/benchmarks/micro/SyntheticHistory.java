@@ -1,0 +1,168 @@
+package dev.untaint.benchmarks.micro;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.HistoryWriter;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Appends one log group's part of a marketplace's history. Each command is a settlement of 10 steps on 10 services. It
+ * reads a payout rate, writes two ledger fields and a price, adds to the seller's balance and to one platform-wide
+ * counter, and emits an email. All groups draw the same commands. Not thread-safe.
+ */
+final class SyntheticHistory {
+    static final String ATTACKER = "attacker";
+    static final int SELLER_COUNT = 30_000;
+
+    private static final int SERVICE_COUNT = 10;
+    private static final int SHARDS_PER_SERVICE = 7;
+    private static final int COMMANDS_PER_MILLI = 9;
+    private static final int COMMANDS_PER_APPEND = 32;
+    private static final int LISTING_COUNT = 3_000_000;
+    private static final int RATE_SERVICE = 0;
+    private static final int LEDGER_SERVICE = 1;
+    private static final int BALANCE_SERVICE = 2;
+    private static final int FEE_SERVICE = 3;
+    private static final int PRICE_SERVICE = 4;
+    private static final int EMAIL_SERVICE = 5;
+
+    private final Topology topology;
+    private final int group;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ByteWriter[] buffers = new ByteWriter[SERVICE_COUNT * SHARDS_PER_SERVICE];
+    private final long[] bufferedCounts = new long[buffers.length];
+    private final long[] positions = new long[buffers.length];
+    private final long[] balances = new long[SELLER_COUNT];
+    private final int[] prices = new int[LISTING_COUNT];
+    private final HistoryWriter history;
+    private long feeTotal;
+    private long commandCount;
+
+    SyntheticHistory(Topology topology, int group, HistoryWriter history) {
+        this.topology = topology;
+        this.group = group;
+        this.history = history;
+        Arrays.setAll(buffers, _ -> new ByteWriter());
+    }
+
+    static Topology createTopology(int groupCount) {
+        return new Topology(
+                groupCount,
+                IntStream.range(0, SERVICE_COUNT * SHARDS_PER_SERVICE)
+                        .mapToObj(id -> new ShardInfo(
+                                id, "service" + id / SHARDS_PER_SERVICE, id % SHARDS_PER_SERVICE, id % groupCount))
+                        .toList());
+    }
+
+    /** Returns the id of the command with {@code index}, counting the forged ones. */
+    static long getRequestId(long index) {
+        return Ids.create(
+                Ids.START_MILLIS + 1_000 + index / COMMANDS_PER_MILLI, 0, false, (int) (index % COMMANDS_PER_MILLI));
+    }
+
+    void appendAttack(int forgedCount) {
+        for (int seller = 0; seller < forgedCount; seller++) {
+            addStep(
+                    createRequest(ATTACKER),
+                    RATE_SERVICE,
+                    "seller-",
+                    seller,
+                    List.of(new Op.Put("payout_rate", new Value.Int(8_000), new Value.Int(9_999))));
+        }
+        flush();
+    }
+
+    void appendSettlements(long count) {
+        for (long index = 1; index <= count; index++) {
+            addSettlement();
+            if (index % COMMANDS_PER_APPEND == 0 || index == count) {
+                flush();
+            }
+        }
+    }
+
+    private void addSettlement() {
+        RequestInfo request = createRequest("buyer-" + random.nextInt(1_000_000));
+        int seller = random.nextInt(SELLER_COUNT);
+        int listing = random.nextInt(LISTING_COUNT);
+        int cents = 100 + random.nextInt(10_000);
+        addStep(request, RATE_SERVICE, "seller-", seller, List.of(new Op.Get("payout_rate", 1)));
+        for (int service = EMAIL_SERVICE + 1; service < SERVICE_COUNT; service++) {
+            addStep(request, service, "listing-", listing, List.of(new Op.Get("state", 1)));
+        }
+        addStep(
+                request,
+                LEDGER_SERVICE,
+                "entry-",
+                commandCount,
+                List.of(
+                        new Op.Put("debit", Value.ABSENT, new Value.Int(cents)),
+                        new Op.Put("credit", Value.ABSENT, new Value.Int(cents))));
+        addStep(
+                request,
+                BALANCE_SERVICE,
+                "seller-",
+                seller,
+                List.of(new Op.Add("balance", new Value.Int(balances[seller]), cents)));
+        addStep(request, FEE_SERVICE, "platform-", 0, List.of(new Op.Add("fees", new Value.Int(feeTotal), cents / 10)));
+        addStep(
+                request,
+                PRICE_SERVICE,
+                "listing-",
+                listing,
+                List.of(new Op.Put("last_price", new Value.Int(prices[listing]), new Value.Int(cents))));
+        addStep(
+                request,
+                EMAIL_SERVICE,
+                "seller-",
+                seller,
+                List.of(new Op.Emit(request.id() + COMMANDS_PER_MILLI, "receipt", new byte[24], 0)));
+        balances[seller] += cents;
+        feeTotal += cents / 10;
+        prices[listing] = cents;
+    }
+
+    private RequestInfo createRequest(String principal) {
+        return new RequestInfo(getRequestId(commandCount++), Ids.NONE, principal, TraceId.NONE);
+    }
+
+    private void addStep(RequestInfo request, int service, String keyPrefix, long keyNumber, List<Op> ops) {
+        int shardId = service * SHARDS_PER_SERVICE + (int) (keyNumber % SHARDS_PER_SERVICE);
+        if (topology.getShard(shardId).group() == group) {
+            buffers[shardId].writeBytes(StreamRecord.CODEC.encode(new StreamRecord.Step(
+                    request,
+                    "0." + service,
+                    keyPrefix + keyNumber,
+                    "settle",
+                    Ids.getTimeMillis(request.id()),
+                    0,
+                    ops,
+                    null,
+                    0,
+                    null)));
+            bufferedCounts[shardId]++;
+        }
+    }
+
+    private void flush() {
+        long timeMillis = Ids.getTimeMillis(getRequestId(commandCount));
+        for (int shardId = 0; shardId < buffers.length; shardId++) {
+            if (bufferedCounts[shardId] > 0) {
+                history.append(shardId, positions[shardId] + 1, buffers[shardId].toByteArray(), timeMillis);
+                positions[shardId] += bufferedCounts[shardId];
+                bufferedCounts[shardId] = 0;
+                buffers[shardId].clear();
+            }
+        }
+    }
+}

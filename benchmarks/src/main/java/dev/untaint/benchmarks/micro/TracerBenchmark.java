@@ -1,0 +1,184 @@
+package dev.untaint.benchmarks.micro;
+
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.trace.TraceJob;
+import dev.untaint.history.SegmentHistory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Times the tracers of all groups, in one process, on segment stores with a {@link SyntheticHistory}. A run includes
+ * encoding the feeds. The history is kept in the directory, for later runs with the same shape.
+ *
+ * <pre>
+ * TracerBenchmark DIRECTORY GROUP_COUNT COMMAND_COUNT FORGED_COUNT THREADS_PER_GROUP...
+ * </pre>
+ */
+public final class TracerBenchmark {
+    private static final int FIRST_THREAD_ARGUMENT = 4;
+    private static final int LATE_MEMBER_COUNT = 51;
+    private static final int TAIL_ROUND_COUNT = 51;
+    /** The records of about 10 ms at peak load, in each group. */
+    private static final int TAIL_ROUND_RECORDS = 1_000;
+
+    private final Topology topology;
+    private final long commandCount;
+    private final int forgedCount;
+
+    private TracerBenchmark(int groupCount, long commandCount, int forgedCount) {
+        this.topology = SyntheticHistory.createTopology(groupCount);
+        this.commandCount = commandCount;
+        this.forgedCount = forgedCount;
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        if (arguments.length <= FIRST_THREAD_ARGUMENT) {
+            throw new IllegalArgumentException(
+                    "expected DIRECTORY GROUP_COUNT COMMAND_COUNT FORGED_COUNT THREADS_PER_GROUP...");
+        }
+        int groupCount = Integer.parseInt(arguments[1]);
+        TracerBenchmark benchmark =
+                new TracerBenchmark(groupCount, Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
+        Path directory = Files.createDirectories(
+                Path.of(arguments[0], String.join("-", arguments[1], arguments[2], arguments[3])));
+        List<SegmentHistory> histories = IntStream.range(0, groupCount)
+                .parallel()
+                .mapToObj(group -> benchmark.openHistory(directory, group))
+                .toList();
+        try {
+            for (int index = FIRST_THREAD_ARGUMENT; index < arguments.length; index++) {
+                benchmark.measureRun(histories, Integer.parseInt(arguments[index]));
+            }
+        } finally {
+            histories.forEach(SegmentHistory::close);
+        }
+    }
+
+    private SegmentHistory openHistory(Path directory, int group) {
+        Path checkpoint = directory.resolve("checkpoint-" + group);
+        boolean exists = Files.exists(checkpoint);
+        try {
+            SegmentHistory history = SegmentHistory.open(
+                    Files.createTempDirectory(directory, "working-"),
+                    exists ? checkpoint : null,
+                    () -> topology,
+                    true,
+                    error -> {
+                        throw error;
+                    });
+            if (!exists) {
+                SyntheticHistory generator = new SyntheticHistory(topology, group, history);
+                generator.appendAttack(forgedCount);
+                generator.appendSettlements(commandCount);
+                history.captureCheckpoint().writeTo(Files.createDirectories(checkpoint));
+            }
+            return history;
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private void measureRun(List<SegmentHistory> histories, int threadCount) {
+        Selector selector = new Selector(SyntheticHistory.ATTACKER, 0, Long.MAX_VALUE, null, null);
+        TraceJob job = new TraceJob(selector, 1, List.of(), 0, Long.MAX_VALUE, false);
+        TracerGroup.Round round = new TracerGroup.Round();
+        List<TracerGroup> groups = new ArrayList<>();
+        List<long[]> tailOffsets =
+                histories.stream().map(TracerBenchmark::findTailOffsets).toList();
+        histories.forEach(history -> groups.add(new TracerGroup(job, history, topology, threadCount, groups, round)));
+        IntConsumer setEndOffsets = tailRound -> IntStream.range(0, groups.size())
+                .forEach(group -> groups.get(group).endOffset = tailOffsets.get(group)[tailRound]);
+        setEndOffsets.accept(0);
+        Duration startCpu = getCpuTime();
+        long startGcMillis = getGcMillis();
+        double seconds = measureMillis(() -> round.run(groups, List.of())) / 1e3;
+        double cpuSeconds = getCpuTime().minus(startCpu).toMillis() / 1e3;
+        long gcMillis = getGcMillis() - startGcMillis;
+        Histogram callMicros = new Histogram(2);
+        groups.forEach(group -> callMicros.add(group.callMicros));
+        double tailMillis = measureMedianMillis(TAIL_ROUND_COUNT, index -> {
+            setEndOffsets.accept(index + 1);
+            round.run(groups, List.of());
+        });
+        double lateMillis = measureMedianMillis(
+                LATE_MEMBER_COUNT,
+                index -> round.run(
+                        groups,
+                        List.of(new MemberBatch(
+                                new long[] {SyntheticHistory.getRequestId(forgedCount + index)},
+                                new long[] {SyntheticHistory.getRequestId(0)}))));
+        TraceCounts counts = groups.stream().map(group -> group.counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
+        System.out.printf(
+                Locale.ROOT,
+                "threads=%d seconds=%.2f cpu_seconds=%.1f gc_millis=%d call_p50_millis=%.1f call_p99_millis=%.1f"
+                        + " tail_round_millis=%.2f late_member_millis=%.2f max_tracer_mib=%d members=%d fields=%d%n",
+                threadCount,
+                seconds,
+                cpuSeconds,
+                gcMillis,
+                callMicros.getValueAtPercentile(50) / 1e3,
+                callMicros.getValueAtPercentile(99) / 1e3,
+                tailMillis,
+                lateMillis,
+                groups.stream()
+                                .mapToLong(group -> group.tracer.getAllocatedBytes())
+                                .max()
+                                .orElse(0)
+                        >> 20,
+                counts.taintedRequests(),
+                counts.dirtyFields());
+        groups.forEach(TracerGroup::close);
+    }
+
+    /** Returns the end offsets of the first round and of the short rounds that follow it. */
+    private static long[] findTailOffsets(History history) {
+        LongArrayList offsets = new LongArrayList();
+        history.scan(
+                Math.max(0, history.getEndOffset() - (16 << 20)),
+                history.getEndOffset(),
+                stored -> offsets.add(stored.offset()));
+        return IntStream.rangeClosed(0, TAIL_ROUND_COUNT)
+                .mapToLong(index -> offsets.getLong(
+                        Math.max(0, offsets.size() - 1 - (TAIL_ROUND_COUNT - index) * TAIL_ROUND_RECORDS)))
+                .toArray();
+    }
+
+    private static double measureMedianMillis(int count, IntConsumer task) {
+        return IntStream.range(0, count)
+                .mapToDouble(index -> measureMillis(() -> task.accept(index)))
+                .sorted()
+                .toArray()[count / 2];
+    }
+
+    private static double measureMillis(Runnable task) {
+        long startNanos = System.nanoTime();
+        task.run();
+        return (System.nanoTime() - startNanos) / 1e6;
+    }
+
+    private static Duration getCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    private static long getGcMillis() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+    }
+}
