@@ -66,7 +66,7 @@ final class TracerGroup implements AutoCloseable {
         this.groups = groups;
         this.round = round;
         pool = new BackgroundPool(Runnable::run, threadCount);
-        tracer = new Tracer(job, history, topology, pool);
+        tracer = new Tracer(job, history, topology, pool, Long.MAX_VALUE);
         shardIds = topology.getShards().stream()
                 .filter(shard -> shard.group() == group)
                 .map(ShardInfo::id)
