@@ -6,7 +6,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** Prints the admin API's objects as JSON Lines. A report is the status, then each list's lines, tagged with its name. */
+/** Prints the admin API's objects as JSON Lines. A report is the status, then each list's lines with its name. */
 record JsonRepairPrinter(PrintWriter out) implements RepairPrinter {
     @Override
     public void printStatus(RepairStatus status) {
