@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -32,6 +33,9 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEventLoop.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int SHUTDOWN_TIMEOUT_MILLIS = 5_000;
+
+    /** By default Netty accepts one connection per turn, so new clients of a busy loop would wait for seconds. */
+    private static final int MAX_ACCEPTS_PER_TURN = 64;
 
     private final EventLoopGroup group;
     private final SingleThreadEventLoop loop;
@@ -97,6 +101,11 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
                 .group(loop)
                 .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_TURN))
                 .childHandler(toHandler(initializer))
                 .bind(address)
                 .awaitUninterruptibly();

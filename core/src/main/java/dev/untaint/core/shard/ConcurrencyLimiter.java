@@ -3,7 +3,7 @@ package dev.untaint.core.shard;
 /**
  * Adapts how many requests of one handler may be in progress; see journal/backpressure.md.
  *
- * <p>There is no limit until requests complete slowly for several windows in a row while their number grows. A fence
+ * <p>There is no limit until requests complete slowly for 400 ms on end while their number grows. A fence
  * or a log failover does not look like that: nothing completes during it, and the number falls after it. The limit then
  * starts at what the measured throughput clears within the target latency, falls in slow windows, rises in others, and
  * is lifted once it refuses nothing.
@@ -13,9 +13,9 @@ final class ConcurrencyLimiter {
 
     private static final long MIN_TARGET_MILLIS = 200;
     private static final int BASELINE_FACTOR = 3;
-    private static final int OVERLOAD_WINDOWS = 5;
+    private static final long OVERLOAD_MILLIS = 400;
     private static final int RELEASE_WINDOWS = 20;
-    private static final int MIN_LIMIT = 16;
+    private static final int MIN_LIMIT = 64;
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
     private int limit = UNLIMITED;
@@ -32,7 +32,8 @@ final class ConcurrencyLimiter {
     private boolean refused;
 
     private int quietWindows;
-    private int streakWindows;
+    private long windowStartMillis;
+    private boolean inStreak;
     private int streakStartActiveCount;
     private long streakStartMillis;
     private long streakCompletedCount;
@@ -56,15 +57,18 @@ final class ConcurrencyLimiter {
     }
 
     void endWindow(long nowMillis) {
+        // A window that ends late means that the event loop is saturated, even if nothing has completed.
+        boolean late = nowMillis - windowStartMillis > MIN_TARGET_MILLIS + WINDOW_MILLIS;
+        boolean slow = late || 4 * slowCount > completedCount;
+        windowStartMillis = nowMillis;
+        if (saturated) {
+            limit = Math.max(1, Math.min(limit, MIN_LIMIT + activeCount) / 2);
+        } else if (limit == UNLIMITED) {
+            detectOverload(slow, nowMillis);
+        } else if (refused && completedCount > 0) {
+            adjustLimit(slow);
+        }
         if (completedCount > 0) {
-            boolean slow = 4 * slowCount > completedCount;
-            if (saturated) {
-                limit = Math.max(1, Math.min(limit, MIN_LIMIT + activeCount) / 2);
-            } else if (limit == UNLIMITED) {
-                detectOverload(slow, nowMillis);
-            } else {
-                adjustLimit(slow);
-            }
             baselineMillis = Math.min(baselineMillis, latencySumMillis / completedCount);
             targetMillis = Math.max(MIN_TARGET_MILLIS, BASELINE_FACTOR * baselineMillis);
         }
@@ -81,31 +85,33 @@ final class ConcurrencyLimiter {
 
     private void detectOverload(boolean slow, long nowMillis) {
         if (!slow) {
-            streakWindows = 0;
-        } else if (streakWindows++ == 0) {
-            streakStartActiveCount = activeCount;
-            streakStartMillis = nowMillis;
-            streakCompletedCount = 0;
-        } else {
+            // A window without completions says nothing about a handler that is rarely called.
+            inStreak &= completedCount == 0 && nowMillis - streakStartMillis < OVERLOAD_MILLIS;
+            return;
+        }
+        if (inStreak) {
             streakCompletedCount += completedCount;
-            if (streakWindows > OVERLOAD_WINDOWS) {
-                streakWindows = 0;
-                if (activeCount > streakStartActiveCount) {
-                    long sustainable = streakCompletedCount * targetMillis / Math.max(1, nowMillis - streakStartMillis);
-                    limit = Math.clamp(sustainable, MIN_LIMIT, UNLIMITED - 1);
-                }
+            long streakMillis = nowMillis - streakStartMillis;
+            if (streakMillis < OVERLOAD_MILLIS) {
+                return;
+            }
+            if (activeCount > streakStartActiveCount) {
+                limit = Math.clamp(streakCompletedCount * targetMillis / streakMillis, MIN_LIMIT, UNLIMITED - 1);
             }
         }
+        inStreak = limit == UNLIMITED;
+        streakStartActiveCount = activeCount;
+        streakStartMillis = nowMillis;
+        streakCompletedCount = 0;
     }
 
     private void adjustLimit(boolean slow) {
-        if (slow && limit >= MIN_LIMIT) {
+        if (!slow || limit < MIN_LIMIT) {
+            boolean farBelowTarget = 4 * latencySumMillis < targetMillis * completedCount;
+            limit += Math.max(1, farBelowTarget ? limit / 2 : limit / 10);
+        } else if (activeCount <= limit) {
             // Requests beyond the limit were admitted before it, and say nothing about it.
-            if (activeCount <= limit) {
-                limit = Math.max(MIN_LIMIT, limit - limit / 10);
-            }
-        } else if (refused) {
-            limit += Math.max(1, limit / 10);
+            limit = Math.max(MIN_LIMIT, limit - limit / 10);
         }
     }
 }

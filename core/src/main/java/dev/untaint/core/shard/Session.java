@@ -80,7 +80,8 @@ final class Session {
         context.ids.skipPast(idFloorMillis);
         // An id from the future could escape a selector that ends now, so the shard lets the clock catch up.
         notBeforeMillis = context.getMonotonicMillis()
-                + Math.clamp(context.ids.getLastMillis() - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS);
+                + Math.clamp(
+                        context.ids.getLastMillis() - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS);
         stream.open(opened.writerEpoch(), opened.endPosition());
         recovery.start(opened.endPosition());
     }

@@ -48,11 +48,23 @@ class ConcurrencyLimiterTest {
     }
 
     @Test
+    void saturatedEventLoopIsOverloadEvenIfNothingCompletes() {
+        runLoad(1_000, 6, CAPACITY);
+        for (int turn = 0; turn < 2; turn++) {
+            assertThat(IntStream.range(0, 1_000).allMatch(_ -> limiter.tryAcquire()))
+                    .isTrue();
+            nowMillis += 500;
+            limiter.endWindow(nowMillis);
+        }
+        assertThat(limiter.tryAcquire()).isFalse();
+    }
+
+    @Test
     void downstreamSaturationLowersTheLimitAtOnce() {
         assertThat(limiter.tryAcquire()).isTrue();
         limiter.release(1, true);
         limiter.endWindow(0);
-        assertThat(IntStream.range(0, 100).filter(_ -> limiter.tryAcquire())).hasSize(8);
+        assertThat(IntStream.range(0, 100).filter(_ -> limiter.tryAcquire())).hasSize(32);
     }
 
     private Totals runLoad(int durationMillis, int offeredPerMillisecond, int capacity) {
