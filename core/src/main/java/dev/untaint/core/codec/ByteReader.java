@@ -8,8 +8,7 @@ import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. Invalid input throws {@link MalformedDataException}. Not thread-safe. */
 public final class ByteReader {
-    static final VarHandle FIXED_LONG =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle FIXED_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes;
     private int limit;
