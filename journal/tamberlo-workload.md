@@ -57,3 +57,13 @@ equals the sellers' fees, and may only lag when nodes were killed.
   stall of a cold JVM exhausted 20,000 file descriptors within seconds. A pool now has at most 4 connection attempts at a time.
 - Percentiles and ratios are computed afterwards from a log of 24 bytes per request, because whether a request is a member is known only
   after the repair.
+
+Cost at 45,000 requests/s against a trivial server on loopback, one 5 s run each on a busy machine:
+
+| threads | cores | p50 / p99 |
+|---|---|---|
+| **4** | 2.0 | 0.3 / 0.8 ms |
+| 2 | 1.2 | 0.4 / 3.7 ms |
+| 1 | saturated | seconds |
+
+`full.yaml` has 4 threads, because the generator's own p99 must stay below the 1 ms that the benchmark has to resolve.
