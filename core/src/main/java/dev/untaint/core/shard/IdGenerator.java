@@ -8,8 +8,8 @@ import dev.untaint.core.record.Ids;
  * unique across crashes. Thread-safe, because handlers draw ids for their sends and emits.
  */
 final class IdGenerator {
-    /** Covers a lease, and has run out when a crashed owner's stream can be opened again. */
-    static final long RESERVATION_MILLIS = Leases.EXPIRY_MILLIS;
+    /** Covers a lease, and ends before a crashed owner's stream can be opened again, so the next id is not ahead. */
+    static final long RESERVATION_MILLIS = Leases.EXPIRY_MILLIS - 1;
     /** A step starts only with this much reservation left, which is 102,400 ids. */
     private static final long MARGIN_MILLIS = 200;
 
