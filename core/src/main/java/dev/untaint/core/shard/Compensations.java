@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Compensations {
     private static final Logger LOG = LoggerFactory.getLogger(Compensations.class);
-    private static final int BATCH_FIELDS = 512;
+    private static final int BATCH_FIELDS = 256;
     private static final int MAX_BATCHES_IN_FLIGHT = 3;
     private static final long MAX_LOG_BACKLOG_BYTES = 256 << 10;
     private static final long MAX_STORE_BACKLOG_BYTES = 8 << 20;
@@ -137,13 +137,13 @@ final class Compensations {
 
     /** Tries again the keys that were locked or could not be compensated. */
     void onTick() {
-        feed.getSweepOrder().addAll(deferredKeys);
+        feed.returnUnsweptKeys(deferredKeys);
         deferredKeys.clear();
         continueSweep();
     }
 
     void continueSweep() {
-        while (!feed.getSweepOrder().isEmpty()
+        while (feed.hasUnsweptKeys()
                 && batchCount < MAX_BATCHES_IN_FLIGHT
                 && !awaitingLog
                 && !session.isDraining()
@@ -167,8 +167,11 @@ final class Compensations {
     private void startBatch() {
         List<SweepItem> items = new ArrayList<>();
         int fieldCount = 0;
-        while (fieldCount < BATCH_FIELDS && !feed.getSweepOrder().isEmpty()) {
-            String key = feed.getSweepOrder().removeFirst();
+        while (fieldCount < BATCH_FIELDS) {
+            String key = feed.takeUnsweptKey();
+            if (key == null) {
+                break;
+            }
             Set<String> fields = feed.getCompensations(key).keySet();
             fieldCount += Math.max(1, fields.size());
             items.add(new SweepItem(

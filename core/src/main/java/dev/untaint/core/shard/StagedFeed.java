@@ -1,28 +1,31 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a repair has staged on this shard: compensations by key, and members' effects. It is only in memory; after a
  * crash the group sends a new feed. The activation takes it over as it is, and the sweep empties it.
+ *
+ * <p>A key's compensations are either all encoded or all decoded. They are decoded when they become many, have
+ * operations, or are used.
  */
 final class StagedFeed {
-    private static final int MAX_ARRAY_MAP_FIELDS = 8;
-
     private final ServiceCode code;
-    private final Map<String, Map<String, Compensation>> compensations = new HashMap<>();
-    /** In the order of staging. It may name a key twice, or one that has no compensations left. */
-    private final ArrayDeque<String> sweepOrder = new ArrayDeque<>();
+    private final EncodedCompensations encoded = new EncodedCompensations();
+    private final Map<String, Map<String, Compensation>> decoded = new HashMap<>();
+    /** The decoded keys that the sweep has yet to visit. Some may have no compensations left. */
+    private final ArrayDeque<String> unsweptKeys = new ArrayDeque<>();
 
     private final Long2ObjectLinkedOpenHashMap<FeedItem.MemberEffect> effects = new Long2ObjectLinkedOpenHashMap<>();
     /** By key and field: an operation that the compensation needs and the service lacks. */
@@ -38,22 +41,24 @@ final class StagedFeed {
         return chunkCount;
     }
 
-    void addChunk(byte[] items) {
+    /** {@code chunk} is in the format of {@link FeedItem#CHUNK_CODEC}. */
+    void addChunk(byte[] chunk) {
         chunkCount++;
-        for (FeedItem item : FeedItem.CHUNK_CODEC.decode(items)) {
-            switch (item) {
+        ByteReader reader = new ByteReader(chunk);
+        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+            int offset = reader.getPosition();
+            switch (EncodedCompensations.ITEM_CODEC.read(reader)) {
                 case Compensation compensation -> {
-                    forgetMissingOperation(compensation.key(), compensation.field());
-                    putCompensation(compensation, compensation.operations());
+                    String key = compensation.key();
+                    if (!compensation.operations().isEmpty()
+                            || decoded.containsKey(key)
+                            || !encoded.tryAdd(key, chunk, offset)) {
+                        missingOperations.remove(List.of(key, compensation.field()));
+                        putDecoded(compensation, compensation.operations());
+                    }
                 }
                 case FeedItem.Extension extension -> extend(extension);
-                case FeedItem.Withdrawal(String key, String field) -> {
-                    forgetMissingOperation(key, field);
-                    compensations.computeIfPresent(key, (_, fields) -> {
-                        fields.remove(field);
-                        return fields.isEmpty() ? null : fields;
-                    });
-                }
+                case FeedItem.Withdrawal(String key, String field) -> withdraw(key, field);
                 case FeedItem.MemberEffect effect -> effects.put(effect.effectId(), effect);
             }
         }
@@ -67,7 +72,7 @@ final class StagedFeed {
         }
         // The decoder's list belongs to this feed, and copying it for each extension would take quadratic time.
         previous.operations().addAll(extension.operations());
-        putCompensation(
+        putDecoded(
                 new Compensation(
                         previous.key(),
                         previous.field(),
@@ -77,28 +82,30 @@ final class StagedFeed {
                 extension.operations());
     }
 
-    private void putCompensation(Compensation compensation, List<OperationCall> newOperations) {
+    private void withdraw(String key, String field) {
+        missingOperations.remove(List.of(key, field));
+        Map<String, Compensation> fields = getCompensations(key);
+        if (fields.containsKey(field)) {
+            fields.remove(field);
+        }
+        if (fields.isEmpty()) {
+            decoded.remove(key);
+        }
+    }
+
+    private void putDecoded(Compensation compensation, List<OperationCall> newOperations) {
         String key = compensation.key();
-        Map<String, Compensation> fields = compensations.get(key);
-        if (fields == null) {
-            fields = new Object2ObjectArrayMap<>(1);
-            compensations.put(key, fields);
-            sweepOrder.add(key);
-        } else if (fields.size() == MAX_ARRAY_MAP_FIELDS) {
-            fields = new LinkedHashMap<>(fields);
-            compensations.put(key, fields);
+        Map<String, Compensation> fields = getCompensations(key);
+        if (fields.isEmpty()) {
+            fields = new LinkedHashMap<>();
+            decoded.put(key, fields);
+            unsweptKeys.add(key);
         }
         fields.put(compensation.field(), compensation);
         for (OperationCall call : newOperations) {
             if (!code.hasOperation(call.operation())) {
                 missingOperations.put(List.of(key, compensation.field()), call.operation());
             }
-        }
-    }
-
-    private void forgetMissingOperation(String key, String field) {
-        if (!missingOperations.isEmpty()) {
-            missingOperations.remove(List.of(key, field));
         }
     }
 
@@ -118,20 +125,51 @@ final class StagedFeed {
     }
 
     boolean hasCompensations() {
-        return !compensations.isEmpty();
+        return !decoded.isEmpty() || !encoded.isEmpty();
     }
 
-    /** Returns the compensations of {@code key} by field, in the order of staging. */
+    /** Returns the compensations of {@code key} by field. */
     Map<String, Compensation> getCompensations(String key) {
-        return compensations.getOrDefault(key, Map.of());
+        Map<String, Compensation> fields = decoded.get(key);
+        if (fields == null) {
+            fields = decodeKey(key);
+            if (!fields.isEmpty()) {
+                unsweptKeys.add(key);
+            }
+        }
+        return fields;
     }
 
+    private Map<String, Compensation> decodeKey(String key) {
+        Map<String, Compensation> fields = encoded.remove(key);
+        if (!fields.isEmpty()) {
+            decoded.put(key, fields);
+        }
+        return fields;
+    }
+
+    /** For a key that {@link #getCompensations} has returned. */
     void removeCompensations(String key) {
-        compensations.remove(key);
+        decoded.remove(key);
     }
 
-    ArrayDeque<String> getSweepOrder() {
-        return sweepOrder;
+    boolean hasUnsweptKeys() {
+        return encoded.hasNextKey() || !unsweptKeys.isEmpty();
+    }
+
+    /** Makes the sweep visit {@code keys} again. */
+    void returnUnsweptKeys(List<String> keys) {
+        unsweptKeys.addAll(keys);
+    }
+
+    /** Returns the next key for the sweep, which may have been compensated meanwhile, or null if there is none. */
+    @Nullable String takeUnsweptKey() {
+        String key = encoded.takeNextKey();
+        if (key == null) {
+            return unsweptKeys.poll();
+        }
+        decodeKey(key);
+        return key;
     }
 
     /** Returns the members' effects that are not resolved, by effect id. */

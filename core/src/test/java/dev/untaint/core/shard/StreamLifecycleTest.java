@@ -105,6 +105,7 @@ class StreamLifecycleTest extends ShardFixture {
         crashAndRestart();
         store.corrupt = true;
         assertThat(getOutcome(submit("k", "query"))).isEqualTo(Outcome.UNAVAILABLE);
+        advance(100);
         assertValue("k", 1);
     }
 
