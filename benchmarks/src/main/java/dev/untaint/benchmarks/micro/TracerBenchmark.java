@@ -112,11 +112,11 @@ public final class TracerBenchmark {
         long gcMillis = getGcMillis() - startGcMillis;
         Histogram callMicros = new Histogram(2);
         groups.forEach(group -> callMicros.add(group.callMicros));
-        double tailMillis = measureMedianMillis(TAIL_ROUND_COUNT, index -> {
+        double[] tailMillis = measureSortedMillis(TAIL_ROUND_COUNT, index -> {
             setEndOffsets.accept(index + 1);
             round.run(groups, List.of());
         });
-        double lateMillis = measureMedianMillis(
+        double[] lateMillis = measureSortedMillis(
                 LATE_MEMBER_COUNT,
                 index -> round.run(
                         groups,
@@ -127,15 +127,17 @@ public final class TracerBenchmark {
         System.out.printf(
                 Locale.ROOT,
                 "threads=%d seconds=%.2f cpu_seconds=%.1f gc_millis=%d call_p50_millis=%.1f call_p99_millis=%.1f"
-                        + " tail_round_millis=%.2f late_member_millis=%.2f max_tracer_mib=%d members=%d fields=%d%n",
+                        + " tail_round_millis=%.2f late_member_millis=%.2f"
+                        + " late_member_max_millis=%.1f max_tracer_mib=%d members=%d fields=%d%n",
                 threadCount,
                 seconds,
                 cpuSeconds,
                 gcMillis,
                 callMicros.getValueAtPercentile(50) / 1e3,
                 callMicros.getValueAtPercentile(99) / 1e3,
-                tailMillis,
-                lateMillis,
+                tailMillis[TAIL_ROUND_COUNT / 2],
+                lateMillis[LATE_MEMBER_COUNT / 2],
+                lateMillis[LATE_MEMBER_COUNT - 1],
                 groups.stream()
                                 .mapToLong(group -> group.tracer.getAllocatedBytes())
                                 .max()
@@ -159,11 +161,11 @@ public final class TracerBenchmark {
                 .toArray();
     }
 
-    private static double measureMedianMillis(int count, IntConsumer task) {
+    private static double[] measureSortedMillis(int count, IntConsumer task) {
         return IntStream.range(0, count)
                 .mapToDouble(index -> measureMillis(() -> task.accept(index)))
                 .sorted()
-                .toArray()[count / 2];
+                .toArray();
     }
 
     private static double measureMillis(Runnable task) {

@@ -1,7 +1,6 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.record.Value;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +24,13 @@ final class BlockSummary {
     private long cause;
     private int skippedEpoch;
 
-    /** Requires that {@code block} has been folded completely, from an initialized state. */
     BlockSummary(EventBlock block) {
-        FoldState state = Objects.requireNonNull(block.entry).copy();
         for (int index = 0; index < block.size() && !requiresFold; index++) {
             if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
-                addSurvivingEvent(block.getKind(index), block.getOperand(index), state.getReal());
+                addSurvivingEvent(block.getKind(index), block.getOperand(index));
             } else {
                 addRemovedEvent(block, index);
             }
-            block.applyStep(index, index + 1, state);
         }
     }
 
@@ -55,7 +51,7 @@ final class BlockSummary {
         return exit;
     }
 
-    private void addSurvivingEvent(EventBlock.Kind kind, long operand, Value real) {
+    private void addSurvivingEvent(EventBlock.Kind kind, long operand) {
         switch (kind) {
             case GET, PUT, COMPENSATION -> requiresFold = true;
             case APPLY -> requiresSymbolic = true;
@@ -63,13 +59,13 @@ final class BlockSummary {
                 requiresInteger = true;
                 deltaSum += operand;
             }
-            case AT_LEAST -> {
+            case AT_LEAST_TRUE -> {
                 requiresInteger = true;
-                if (real.isAtLeast(operand)) {
-                    minEntry = Math.max(minEntry, operand - deltaSum);
-                } else {
-                    maxEntry = Math.min(maxEntry, operand - deltaSum - 1);
-                }
+                minEntry = Math.max(minEntry, operand - deltaSum);
+            }
+            case AT_LEAST_FALSE -> {
+                requiresInteger = true;
+                maxEntry = Math.min(maxEntry, operand - deltaSum - 1);
             }
         }
         requiresFold |= isLarge(operand) || isLarge(deltaSum);
@@ -77,7 +73,7 @@ final class BlockSummary {
 
     private void addRemovedEvent(EventBlock block, int index) {
         EventBlock.Kind kind = block.getKind(index);
-        if (kind == EventBlock.Kind.GET || kind == EventBlock.Kind.AT_LEAST) {
+        if (kind.isRead()) {
             return;
         }
         boolean isMember = block.getRemovalEpoch(index) == FoldState.CURRENT_EPOCH;

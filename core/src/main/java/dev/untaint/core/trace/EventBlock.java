@@ -16,11 +16,16 @@ final class EventBlock {
     /** A get_all is a GET here. */
     enum Kind {
         GET,
-        AT_LEAST,
+        AT_LEAST_TRUE,
+        AT_LEAST_FALSE,
         ADD,
         PUT,
         APPLY,
-        COMPENSATION
+        COMPENSATION;
+
+        boolean isRead() {
+            return this == GET || this == AT_LEAST_TRUE || this == AT_LEAST_FALSE;
+        }
     }
 
     static final int NO_SHARD = -1;
@@ -37,6 +42,7 @@ final class EventBlock {
     private static final int HEADER = 3;
 
     private static final int STRIDE = 4;
+    private static final int MIN_EAGER_SUMMARY_EVENTS = 128;
     private static final int OVERHEAD_BYTES = 320;
     private static final int PAYLOAD_OVERHEAD_BYTES = 64;
 
@@ -138,6 +144,12 @@ final class EventBlock {
         summary = null;
     }
 
+    /** Takes the result of a fold. A large block is summarized now, or the first late member would pay for all. */
+    void setFolded(FoldState state) {
+        exit = state;
+        summary = size >= MIN_EAGER_SUMMARY_EVENTS ? new BlockSummary(this) : null;
+    }
+
     /** Marks the step whose first event is at {@code start} as a member's. */
     void removeStep(int start) {
         for (int index = findStepEnd(start) - 1; index >= start; index--) {
@@ -152,7 +164,10 @@ final class EventBlock {
         }
         switch (op) {
             case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, removalEpoch, Kind.GET, 0);
-            case Op.AtLeast atLeast -> addEvent(offset, requestId, removalEpoch, Kind.AT_LEAST, atLeast.threshold());
+            case Op.AtLeast atLeast -> {
+                Kind kind = atLeast.result() ? Kind.AT_LEAST_TRUE : Kind.AT_LEAST_FALSE;
+                addEvent(offset, requestId, removalEpoch, kind, atLeast.threshold());
+            }
             case Op.Add add -> addEvent(offset, requestId, removalEpoch, Kind.ADD, add.delta());
             case Op.Put put
             when put.after() instanceof Value.Int number ->
@@ -183,7 +198,7 @@ final class EventBlock {
         for (int index = start; index < end; index++) {
             boolean differs = switch (getKind(index)) {
                 case GET -> state.isDirty();
-                case AT_LEAST -> state.changesAtLeast(getOperand(index));
+                case AT_LEAST_TRUE, AT_LEAST_FALSE -> state.changesAtLeast(getOperand(index));
                 case ADD -> state.changesAdd(getOperand(index));
                 case PUT, APPLY, COMPENSATION -> false;
             };
@@ -205,7 +220,7 @@ final class EventBlock {
 
     private void applyEvent(int index, int removalEpoch, FoldState state) {
         Kind kind = getKind(index);
-        if (kind == Kind.GET || kind == Kind.AT_LEAST) {
+        if (kind.isRead()) {
             return;
         }
         if (!state.isInitialized()) {

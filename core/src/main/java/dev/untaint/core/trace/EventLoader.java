@@ -12,15 +12,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the operations on a field from the history into {@link EventBlock}s. One thread uses it at a time. */
 final class EventLoader {
+    private static final int MAX_SHARED_OFFSETS = 4;
+
     final HistoryReader reader;
 
     private final TraceContext context;
     private final LargeRecordCache largeRecords = new LargeRecordCache();
     private final List<Op> ops = new ArrayList<>();
+    /** If not empty, all records of the key with sharedKeyTerm, from the first of them to the end offset. */
+    private final LongArrayList sharedOffsets = new LongArrayList();
+
+    private long sharedKeyTerm;
 
     EventLoader(TraceContext context) {
         this.context = context;
         this.reader = context.history.createReader();
+    }
+
+    /**
+     * Looks up a key's records from its step at {@code fromOffset}. If they are few, they stand in for the lookups of
+     * its fields until {@link #clearSharedOffsets}.
+     */
+    void shareOffsets(long keyTerm, long fromOffset) {
+        sharedKeyTerm = keyTerm;
+        sharedOffsets.clear();
+        reader.findOffsets(
+                Index.KEY, keyTerm, false, fromOffset, context.endOffset, MAX_SHARED_OFFSETS + 1, sharedOffsets);
+        if (sharedOffsets.size() > MAX_SHARED_OFFSETS) {
+            sharedOffsets.clear();
+        }
+    }
+
+    void clearSharedOffsets() {
+        sharedOffsets.clear();
     }
 
     /**
@@ -30,6 +54,10 @@ final class EventLoader {
      */
     long findOffsets(FieldName name, long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
         offsets.clear();
+        if (!sharedOffsets.isEmpty() && name.keyTerm == sharedKeyTerm && fromOffset == sharedOffsets.getLong(0)) {
+            offsets.addAll(sharedOffsets);
+            return toOffset;
+        }
         reader.findOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, maxCount, offsets);
         return offsets.size() < maxCount ? toOffset : offsets.getLong(maxCount - 1) + 1;
     }
@@ -54,7 +82,9 @@ final class EventLoader {
         int removalEpoch = record.isStep() ? context.findRemovalEpoch(requestId, offset) : FoldState.SURVIVES;
         for (int index = 0; index < ops.size(); index++) {
             Op op = ops.get(index);
-            block.lastShardId = reader.getShardId();
+            if (op instanceof Op.FieldOp) {
+                block.lastShardId = reader.getShardId();
+            }
             if (op instanceof Op.Write write) {
                 block.lastWritePosition = reader.getPosition();
                 if (record.isCompensated()) {

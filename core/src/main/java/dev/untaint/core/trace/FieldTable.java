@@ -77,6 +77,10 @@ final class FieldTable {
         return (int) fields.getParent(row);
     }
 
+    long getKeyTerm(int keyRow) {
+        return keys.get(keyRow, KEY_TERM);
+    }
+
     int getKeyFieldCount(int keyRow) {
         return (int) (keys.get(keyRow, KEY_LINK) >>> Integer.SIZE);
     }

@@ -73,9 +73,15 @@ final class Fold {
      * Continues the fold of {@code timeline} to the end offset, or until it is untainted after {@code lastTaintOffset}.
      *
      * @param acceptsAllScans ignores the horizon for get_alls, which would otherwise suspend every field of the key
+     * @param stopsAtHorizon suspends before any block after the horizon, whose members are probably not known yet
      * @return {@link #COMPLETE}, or the offset at which the fold is suspended
      */
-    long advance(Timeline timeline, int timelineKeyRow, long lastTaintOffset, boolean acceptsAllScans) {
+    long advance(
+            Timeline timeline,
+            int timelineKeyRow,
+            long lastTaintOffset,
+            boolean acceptsAllScans,
+            boolean stopsAtHorizon) {
         keyRow = timelineKeyRow;
         scanHorizonOffset = acceptsAllScans && horizonOffset != NO_HORIZON ? Long.MAX_VALUE : horizonOffset;
         needsParallelLoad = false;
@@ -86,6 +92,9 @@ final class Fold {
             FoldState state = timeline.getResumeState();
             if (offset >= context.endOffset || (offset > lastTaintOffset && !state.isTainted())) {
                 return COMPLETE;
+            }
+            if (stopsAtHorizon && offset > horizonOffset) {
+                return offset;
             }
             long gapEndOffset = timeline.getGapEndOffset(context.endOffset);
             if (offset < gapEndOffset) {
@@ -153,7 +162,9 @@ final class Fold {
             gapOffset = offset + 1;
         }
         long suspendedOffset = checkScans(name, gapOffset, block.toOffset, state);
-        block.exit = suspendedOffset == COMPLETE ? state : null;
+        if (suspendedOffset == COMPLETE) {
+            block.setFolded(state);
+        }
         return suspendedOffset;
     }
 

@@ -111,8 +111,9 @@ final class FoldState {
     }
 
     void add(long delta) {
-        real = addIfApplicable(real, delta);
-        current = addIfApplicable(current, delta);
+        Value sum = addIfApplicable(real, delta);
+        current = current.equals(real) ? sum : addIfApplicable(current, delta);
+        real = sum;
         clean = addIfApplicable(clean, delta);
     }
 

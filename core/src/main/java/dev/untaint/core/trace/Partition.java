@@ -68,11 +68,16 @@ final class Partition {
         }
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (fold.hasBudget()) {
+                if (continuesKey(row + 1) && (row == firstNewRow || !continuesKey(row))) {
+                    fold.loader.shareOffsets(
+                            table.getKeyTerm(table.getKeyRow(row)), table.get(row, Column.START_OFFSET));
+                }
                 foldField(row);
             } else {
                 queue.add(row, table.get(row, Column.START_OFFSET));
             }
         }
+        fold.loader.clearSharedOffsets();
         fold.addWork(stepOffsets.size());
     }
 
@@ -159,6 +164,10 @@ final class Partition {
         }
     }
 
+    private boolean continuesKey(int row) {
+        return row < table.getFieldCount() && table.getKeyRow(row) == table.getKeyRow(row - 1);
+    }
+
     /** Returns whether the fold is complete. Otherwise the field is queued again. */
     private boolean foldField(int row) {
         Timeline timeline = timelines.get(row);
@@ -172,7 +181,8 @@ final class Partition {
                 timeline,
                 keyRow,
                 table.get(row, Column.LAST_TAINT_OFFSET),
-                table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS);
+                table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
+                isRetained);
         if (!isRetained && shouldRetain(row, timeline)) {
             timelines.put(row, timeline);
             isRetained = true;

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -76,15 +77,16 @@ final class Partitions {
     /** Registers members' steps, which are given for each partition index. Returns the work done. */
     long addWrites(LongArrayList[] stepOffsets) {
         IntArrayList indexes = new IntArrayList();
-        List<Partition> active = new ArrayList<>();
         long stepCount = 0;
         for (int index = 0; index < COUNT; index++) {
             if (!stepOffsets[index].isEmpty()) {
                 indexes.add(index);
-                active.add(getOrCreate(index));
                 stepCount += stepOffsets[index].size();
             }
         }
+        // The partition of a hot key starts first, or the other threads would wait for it.
+        indexes.sort((int left, int right) -> Integer.compare(stepOffsets[right].size(), stepOffsets[left].size()));
+        List<Partition> active = indexes.intStream().mapToObj(this::getOrCreate).toList();
         workers.runTasks(active.size(), 4 * stepCount, task -> {
             LongArrayList offsets = stepOffsets[indexes.getInt(task)];
             active.get(task).addWrites(offsets, getTaskWork(active.size()));
@@ -102,6 +104,8 @@ final class Partitions {
                 active.add(partition);
             }
         }
+        active.sort(Comparator.comparingLong((Partition partition) -> partition.fold.getWork())
+                .reversed());
         int targetCount = Math.clamp(context.members.getCount() / GROWTH_DIVISOR, 1, maxAcceptedCount);
         workers.runTasks(
                 active.size(),

@@ -13,7 +13,7 @@ import java.util.Objects;
  */
 final class Timeline {
     private static final int MIN_BLOCK_EVENTS = 32;
-    static final int MAX_BLOCK_EVENTS = 1024;
+    static final int MAX_BLOCK_EVENTS = 4_096;
 
     final FieldName name;
     final List<EventBlock> blocks = new ArrayList<>(1);

@@ -28,7 +28,7 @@ import java.util.List;
  * Results depend on the input and the parallelism, never on the scheduling of threads.
  */
 public final class Tracer {
-    private static final int WORK_PER_THREAD = 16_384;
+    private static final int WORK_PER_THREAD = 8_192;
     private static final int MEMBERS_PER_THREAD = 1_024;
 
     final TraceContext context;
