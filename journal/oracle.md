@@ -30,7 +30,19 @@ streamed past the replayed history.
 
 `LargeHistoryTest` with `-Doracle.requestCount=25000000` has 100 million steps, 25 million keys, 12.5 million members
 and chains 1,000 deep. Generating it, verifying it and counting key-level suspects took 44 s with `-Xmx24g` on 32 cores
-(one run). That excludes parsing JSON.
+(one run). That excludes parsing JSON, which ran at 250,000 to 320,000 lines/s per stream (354-byte lines, on a busy
+machine). So a large history needs one export per log group, read in parallel.
+
+## Wrong guesses
+
+The simulator's first failures were the oracle's:
+
+- It expected a compensated field's version to be the activation's position. It is that of the compensation's own record.
+- It demanded that a reader joins whenever a surviving operation's input differs between two consecutive histories. But
+  if the new input is the one on which the operation really ran, its record holds the result, and the tracer rightly uses it.
+- It called a member unjustified that read a field on which an operation had run before an earlier repair, after another
+  member's write that changed nothing. Log nodes cannot evaluate that operation, so they cannot know. `HullFold` now
+  allows it. This is a small excess over rule 4, which about 1 in 1,500 simulated runs met.
 
 ## What it cannot see
 

@@ -117,7 +117,8 @@ public final class RandomRun {
 
         workload.start(durationMicros, requestCount);
 
-        FaultInjector faults = new FaultInjector(cluster, simulation.getSink(), random.nextInt(12));
+        FaultInjector faults =
+                new FaultInjector(cluster, simulation.getSink(), random.nextInt(12), workload::probeShard);
         for (int fault = random.nextInt(5); fault > 0; fault--) {
             faults.scheduleFault(random.nextLong(durationMicros));
         }
@@ -133,8 +134,7 @@ public final class RandomRun {
                 faults.scheduleFaultAfter(envelope);
             }
         }));
-        while (events.getMicros() < durationMicros
-                || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
+        while (!workload.isFinished() || (simulation.hasUnfinishedRepair() && events.getMillis() < MAX_FAULTY_MILLIS)) {
             events.runFor(100);
         }
         isRepairedBeforeHealing = !simulation.hasUnfinishedRepair();

@@ -1,6 +1,8 @@
 package dev.untaint.simulator.fault;
 
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.Node;
@@ -15,9 +17,12 @@ import dev.untaint.simulator.environment.SimulatedProcess;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectSink;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -41,15 +46,19 @@ public final class FaultInjector {
         CLOCK_JUMP,
         POWER_LOSS,
         FAILING_EFFECTS,
+        SHARD_ISOLATION,
         SHARD_STOP,
         SHARD_REPLACEMENT,
         SHARD_DISK_FULL,
         SHARD_DISK_CORRUPT
     }
 
+    private static final Set<Kind> SHARD_KINDS = EnumSet.range(Kind.SHARD_ISOLATION, Kind.SHARD_DISK_CORRUPT);
+
     private final Cluster cluster;
     private final EventQueue events;
     private final EffectSink sink;
+    private final Consumer<ShardNode> onShardFault;
     private final List<Kind> kinds = new ArrayList<>(List.of(Kind.CRASH));
     private final Map<Long, Runnable> recoveries = new TreeMap<>();
     /** Cluster time is a median of three, so it tolerates one wrong clock in the metadata group. */
@@ -58,7 +67,9 @@ public final class FaultInjector {
     private int remainingCount;
     private boolean isHealed;
 
-    public FaultInjector(Cluster cluster, EffectSink sink, int maxFaultCount) {
+    /** {@code onShardFault} is told of half of the faults on shards, so that the workload can aim at them. */
+    public FaultInjector(Cluster cluster, EffectSink sink, int maxFaultCount, Consumer<ShardNode> onShardFault) {
+        this.onShardFault = onShardFault;
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.sink = sink;
@@ -127,7 +138,12 @@ public final class FaultInjector {
     private void injectFault(Node node) {
         if (!isHealed && remainingCount > 0) {
             remainingCount--;
-            startTimedFault(events.drawElement(kinds), node);
+            Kind kind = events.drawElement(kinds);
+            Node target = SHARD_KINDS.contains(kind) ? selectShard(node) : node;
+            startTimedFault(kind, target);
+            if (target instanceof ShardNode shard && events.drawBoolean(0.5)) {
+                onShardFault.accept(shard);
+            }
         }
     }
 
@@ -175,15 +191,16 @@ public final class FaultInjector {
                 sink.setFailureProbability(events.getRandom().nextDouble());
                 yield () -> sink.setFailureProbability(0);
             }
-            case SHARD_STOP -> stopShard(selectShard(node));
-            case SHARD_REPLACEMENT -> replaceShard(selectShard(node));
+            case SHARD_ISOLATION -> isolateOwner((ShardNode) node);
+            case SHARD_STOP -> stopShard((ShardNode) node);
+            case SHARD_REPLACEMENT -> replaceShard((ShardNode) node);
             case SHARD_DISK_FULL -> {
-                SimulatedStore store = selectShard(node).getNewestInstance().store();
+                SimulatedStore store = ((ShardNode) node).getNewestInstance().store();
                 store.setFull(true);
                 yield () -> store.setFull(false);
             }
             case SHARD_DISK_CORRUPT -> {
-                selectShard(node).getNewestInstance().store().corrupt();
+                ((ShardNode) node).getNewestInstance().store().corrupt();
                 yield () -> {};
             }
         };
@@ -258,6 +275,25 @@ public final class FaultInjector {
         return () -> node.getClock().setWallOffsetMillis(0);
     }
 
+    /** Drops the group's directives to the stream's current owner, which still serves calls and clients. */
+    private Runnable isolateOwner(ShardNode node) {
+        long writerEpoch = cluster.getDurableState().getStreams().stream()
+                .filter(stream -> stream.shardId() == node.getNodeId())
+                .mapToLong(StreamState::writerEpoch)
+                .sum();
+        boolean keepsLease = events.drawBoolean(0.5);
+        return cluster.getNetwork().addFilter(envelope -> {
+            long messageEpoch = switch (envelope.message()) {
+                case StreamMessage.Append append when !keepsLease -> append.writerEpoch();
+                case StreamMessage.ShardDirective directive -> directive.writerEpoch();
+                case StreamMessage.StreamClosed closed -> closed.writerEpoch();
+                default -> -1;
+            };
+            boolean concernsNode = envelope.sender() == node.getNodeId() || envelope.receiver() == node.getNodeId();
+            return concernsNode && messageEpoch == writerEpoch ? null : envelope;
+        });
+    }
+
     private Runnable stopShard(ShardNode node) {
         ShardNode.Instance instance = node.getNewestInstance();
         SimulatedProcess process = instance.process();
@@ -273,7 +309,11 @@ public final class FaultInjector {
         SimulatedProcess previous = node.getProcess();
         Runnable resume = events.drawBoolean(0.5) ? pauseProcess(previous) : () -> {};
         events.schedule(events.drawMicros(100, MAX_DURATION_MILLIS), resume);
+        Runnable reconnect = events.drawBoolean(0.5) ? isolateOwner(node) : () -> {};
         node.startReplacement();
-        return previous::crash;
+        return () -> {
+            previous.crash();
+            reconnect.run();
+        };
     }
 }

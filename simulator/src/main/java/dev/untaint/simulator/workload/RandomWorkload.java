@@ -14,26 +14,32 @@ import java.util.stream.Stream;
 public final class RandomWorkload {
     private static final List<String> FORGERS = List.of("forger-0", "forger-1", "forger-2");
     private static final int MAX_REPAIRS = 3;
+    private static final int PROBE_COUNT = 30;
+    private static final long PROBE_MICROS = 4_000_000;
     private static final int MAX_SELECTED_REQUESTS = 3;
 
     private final Cluster cluster;
     private final EventQueue events;
     private final Clients clients;
     private final Administrator administrator;
+    private final List<ServiceKey> keys;
     private final ProgramGenerator generator;
     private final double forgeryProbability;
+    private long endMicros;
 
     public RandomWorkload(Cluster cluster, Clients clients, Administrator administrator, List<ServiceKey> keys) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.clients = clients;
         this.administrator = administrator;
+        this.keys = keys;
         generator = new ProgramGenerator(events, keys);
         forgeryProbability = events.getRandom().nextDouble(0.03, 0.4);
     }
 
     /** Schedules {@code requestCount} requests, in bursts, and the repairs within the next {@code durationMicros}. */
     public void start(long durationMicros, int requestCount) {
+        endMicros = events.getMicros() + durationMicros;
         long burstMicros = 0;
         for (int request = 0; request < requestCount; request++) {
             if (events.drawBoolean(0.3)) {
@@ -56,8 +62,31 @@ public final class RandomWorkload {
         }
     }
 
+    /** Keeps using the keys of a shard that has a fault, for about as long as a lease lasts. */
+    public void probeShard(ShardNode shard) {
+        List<ServiceKey> ownedKeys = keys.stream()
+                .filter(key -> cluster.getOwner(key.service(), key.key()).equals(shard))
+                .toList();
+        for (int probe = 0; probe < PROBE_COUNT && !ownedKeys.isEmpty(); probe++) {
+            ServiceKey key = events.drawElement(ownedKeys);
+            Program program = events.drawBoolean(0.75)
+                    ? Program.createQuery(key, new Instruction.GetAll())
+                    : new Program(key, false, generator.drawProgram(false).instructions());
+            events.schedule(events.getRandom().nextLong(PROBE_MICROS), () -> submitProgram(program));
+            endMicros = Math.max(endMicros, events.getMicros() + PROBE_MICROS);
+        }
+    }
+
+    /** Returns whether every scheduled request and repair has been submitted. */
+    public boolean isFinished() {
+        return events.getMicros() >= endMicros;
+    }
+
     private void submitRequest() {
-        Program program = generator.drawProgram(events.drawBoolean(0.35));
+        submitProgram(generator.drawProgram(events.drawBoolean(0.35)));
+    }
+
+    private void submitProgram(Program program) {
         ShardNode owner =
                 cluster.getOwner(program.target().service(), program.target().key());
         int shardsPerService = cluster.getOptions().shardsPerService();
