@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** What an administrator and the outside world see when something is missing. Each ends with a check of all promises. */
+/** What an administrator and the outside world see when something is missing. Each test also checks all promises. */
 class FailureCaseTest {
     private static final long RETENTION_MILLIS = 20_000;
 

@@ -32,8 +32,8 @@ public sealed interface Instruction {
     record Sleep(long millis) implements Instruction {}
 
     /**
-     * Computes for up to {@code maxMicros}, without ending the step or releasing the key's lock. Each execution draws its
-     * own duration, because a child request whose first step always times out is redelivered for ever.
+     * Computes for up to {@code maxMicros}, without ending the step or releasing the key's lock. Each execution draws
+     * its own duration, because a child request whose first step always times out is redelivered for ever.
      */
     record Compute(long maxMicros) implements Instruction {}
 
