@@ -1,11 +1,13 @@
 package dev.untaint.cli;
 
+import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
 import java.io.PrintWriter;
 import java.util.Map;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,6 +32,20 @@ final class ClusterCommand {
                         cluster.getClusterFile().nodes().size(),
                         cluster.getDirectory().getClusterFilePath(),
                         cluster.getClusterFile().getAdminUrls().getFirst());
+    }
+
+    @Command(name = "start-host", description = "Starts the stopped nodes of one host, and returns when they serve.")
+    void startHost(@Mixin DirectoryOption directory, @Parameters(paramLabel = "HOST") String host)
+            throws InterruptedException {
+        LocalCluster cluster = directory.openCluster();
+        Predicate<NodeConfig> isOnHost = node -> node.host().equals(host);
+        long nodeCount =
+                cluster.getClusterFile().nodes().stream().filter(isOnHost).count();
+        if (nodeCount == 0) {
+            throw new InvalidConfigException("the cluster file has no node with host " + host);
+        }
+        cluster.up(isOnHost);
+        getOut().printf("%d nodes are serving on %s.%n", nodeCount, host);
     }
 
     @Command(name = "start-node", description = "Starts a stopped node, and returns without waiting for it to serve.")

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's side of one run. It is not durable: an attempt without a commit record is aborted.
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class RunControl {
+    private static final Logger LOG = LoggerFactory.getLogger(RunControl.class);
     private static final long PLAN_REFRESH_MILLIS = 2_000;
 
     /** The fenced round takes about as long as the round before it. */
@@ -98,6 +101,7 @@ final class RunControl {
         long elapsedMillis = nowMillis - roundStartMillis;
         if (attempt != null && elapsedMillis > attemptTimeoutMillis) {
             lastAbortCauses = describeWaits();
+            LOG.warn("Repair {}: {} aborted after {} ms, waiting for {}", setup.repairId(), phase, elapsedMillis, lastAbortCauses);
             attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
             startRound(RunPhase.STAGE, null, nowMillis);
             return;
@@ -106,6 +110,9 @@ final class RunControl {
             return;
         }
         completeCounts = getCounts();
+        if (applying) {
+            LOG.info("Repair {}: round {} ({}) took {} ms, {}", setup.repairId(), round, phase, elapsedMillis, completeCounts);
+        }
         if (phase == RunPhase.FENCE) {
             phase = RunPhase.PREPARE;
         } else if (phase == RunPhase.STAGE) {
