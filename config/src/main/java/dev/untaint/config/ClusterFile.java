@@ -2,6 +2,7 @@ package dev.untaint.config;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -12,7 +13,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -23,6 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param clusterId distinguishes this cluster's data and peers from those of any other
  * @param application the name of the application that the service nodes run
  * @param applicationSettings passed to the application without interpretation
+ * @param addedNodes the names of the nodes that are not part of the initial layout. The replicated logs decide whether
+ *     and how they are used.
  */
 public record ClusterFile(
         String clusterId,
@@ -30,7 +35,8 @@ public record ClusterFile(
         Map<String, String> applicationSettings,
         Settings settings,
         Path adminTokenFile,
-        List<NodeConfig> nodes) {
+        List<NodeConfig> nodes,
+        List<String> addedNodes) {
     public static final String FILE_NAME = "cluster.json";
     public static final int FORMAT_VERSION = 1;
 
@@ -38,7 +44,24 @@ public record ClusterFile(
         applicationSettings = Collections.unmodifiableMap(new TreeMap<>(applicationSettings));
         nodes = List.copyOf(nodes);
         require(!clusterId.isBlank(), "cluster_id must not be blank");
+        addedNodes = List.copyOf(addedNodes);
         NodeValidator.validate(nodes, settings);
+        if (!addedNodes.isEmpty()) {
+            NodeValidator.validateAddedNodes(nodes, addedNodes, settings);
+        }
+    }
+
+    /** Returns this file with further nodes, which are listed as added. */
+    public ClusterFile withAddedNodes(List<NodeConfig> newNodes) {
+        return new ClusterFile(
+                clusterId,
+                application,
+                applicationSettings,
+                settings,
+                adminTokenFile,
+                Stream.concat(nodes.stream(), newNodes.stream()).toList(),
+                Stream.concat(addedNodes.stream(), newNodes.stream().map(NodeConfig::name))
+                        .toList());
     }
 
     /** Reads and validates {@code file}, or throws {@link InvalidConfigException}. */
@@ -50,6 +73,7 @@ public record ClusterFile(
             root.remove(List.of("format_version", "admin_urls"));
             root.putIfAbsent("application_settings", root.objectNode());
             root.putIfAbsent("settings", root.objectNode());
+            root.putIfAbsent("added_nodes", root.arrayNode());
             if (root.get("settings") instanceof ObjectNode overrides) {
                 root.set("settings", ConfigJson.toObject(Settings.DEFAULTS).setAll(overrides));
             }
@@ -76,10 +100,18 @@ public record ClusterFile(
         }
     }
 
+    /** Returns the initial layout. A client may route by it, since shards forward calls for keys that have moved. */
     public Topology toTopology() {
+        Set<String> added = Set.copyOf(addedNodes);
         return new Topology(
-                getLogGroupCount(),
-                getServiceNodes().stream().map(ServiceNodeConfig::toShardInfo).toList());
+                (int) getLogNodes().stream()
+                                .filter(node -> !added.contains(node.name()))
+                                .count()
+                        / NodeIds.REPLICA_COUNT,
+                getServiceNodes().stream()
+                        .filter(node -> !added.contains(node.name()))
+                        .map(ServiceNodeConfig::toShardInfo)
+                        .toList());
     }
 
     public int getLogGroupCount() {

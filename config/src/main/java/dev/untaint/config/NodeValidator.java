@@ -5,9 +5,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.untaint.core.cluster.NodeIds;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** Checks that a list of nodes forms a cluster: complete groups and services, and no resource used twice. */
@@ -50,6 +53,29 @@ final class NodeValidator {
                 case ServiceNodeConfig serviceNode -> validator.validateServiceNode(serviceNode);
             }
         }
+    }
+
+    /** The nodes that are not added must form a cluster by themselves, which has every service. */
+    static void validateAddedNodes(List<NodeConfig> nodes, List<String> addedNames, Settings settings) {
+        Set<String> unknownNames = new TreeSet<>(addedNames);
+        List<NodeConfig> initialNodes = new ArrayList<>();
+        for (NodeConfig node : nodes) {
+            if (!unknownNames.remove(node.name())) {
+                initialNodes.add(node);
+            }
+        }
+        require(unknownNames.isEmpty(), "added_nodes names unknown nodes: %s", unknownNames);
+        try {
+            validate(initialNodes, settings);
+        } catch (InvalidConfigException e) {
+            throw new InvalidConfigException("without added_nodes, " + e.getMessage(), e);
+        }
+        require(
+                new NodeValidator(initialNodes)
+                        .shardCounts
+                        .keySet()
+                        .equals(new NodeValidator(nodes).shardCounts.keySet()),
+                "added_nodes must not have all shards of a service");
     }
 
     private void validateResources(NodeConfig node) {

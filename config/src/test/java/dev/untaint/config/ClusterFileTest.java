@@ -133,7 +133,7 @@ class ClusterFileTest {
                 root.resolve("ledger"),
                 root.resolve("ledger.pid")));
         return new ClusterFile(
-                clusterId, "shop", Map.of("a", "b"), Settings.DEFAULTS, root.resolve("admin.token"), nodes);
+                clusterId, "shop", Map.of("a", "b"), Settings.DEFAULTS, root.resolve("admin.token"), nodes, List.of());
     }
 
     private static URI createUrl(int port) {

@@ -60,6 +60,12 @@ final class Appender {
         }
     }
 
+    void registerStream(int streamId, String service) {
+        if (indexer != null) {
+            indexer.registerStream(streamId, service);
+        }
+    }
+
     /** Hands all records so far to the sealer. */
     void freezeMemTable() {
         if (table.getEndOffset() > table.getStartOffset()) {

@@ -1,6 +1,6 @@
 package dev.untaint.history;
 
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.history.StoredStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ final class Catalog {
         version = new Version(files, List.of(memTable), manifest.deletedTick());
         startOffset = manifest.startOffset();
         endOffset = manifest.getEndOffset();
-        endPositions = new AtomicLongArray(Arrays.copyOf(manifest.endPositions(), NodeIds.MAX_SHARDS));
+        endPositions = new AtomicLongArray(Arrays.copyOf(manifest.endPositions(), StoredStream.MAX_STREAM_IDS));
     }
 
     Version getVersion() {

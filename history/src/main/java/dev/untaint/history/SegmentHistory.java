@@ -159,6 +159,11 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     }
 
     @Override
+    public void registerStream(int streamId, String service) {
+        appender.registerStream(streamId, service);
+    }
+
+    @Override
     public void expire(long offset) {
         catalog.expire(offset);
     }

@@ -36,7 +36,8 @@ public final class ClusterLayout {
                 spec.applicationSettings(),
                 spec.settings(),
                 directory.resolve("admin.token"),
-                new ClusterLayout(spec, directory).createNodes());
+                new ClusterLayout(spec, directory).createNodes(),
+                List.of());
     }
 
     private List<NodeConfig> createNodes() {

@@ -8,6 +8,7 @@ import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.fault.MilestoneDetector;
 import dev.untaint.simulator.invariant.Violation;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.GrowthWorkload;
 import dev.untaint.simulator.workload.RandomWorkload;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.io.PrintWriter;
@@ -39,6 +40,8 @@ public final class RandomRun {
     public enum Scale {
         /** 1 to 3 log groups and up to 6 shards. */
         SMALL,
+        /** As {@link #SMALL} at first. Then log groups and shards are added, and streams move. */
+        GROWING,
         /** 30 log groups and 1,800 shards, of which some are always slow or down until the faults are healed. */
         LARGE
     }
@@ -76,7 +79,8 @@ public final class RandomRun {
                 isRepairedBeforeHealing,
                 simulation.getClients().getRequests().stream()
                         .filter(ClientRequest::isAcknowledged)
-                        .count());
+                        .count(),
+                simulation.getCluster().getDurableState().getTopology().getChanges());
     }
 
     private ClusterOptions drawOptions() {
@@ -116,6 +120,10 @@ public final class RandomRun {
                 : events.drawBoolean(HEAVY_PROBABILITY) ? random.nextInt(300, 1_500) : random.nextInt(20, 120);
 
         workload.start(durationMicros, requestCount);
+        GrowthWorkload growth = new GrowthWorkload(cluster, simulation.getAdministrator());
+        if (scale == Scale.GROWING) {
+            growth.start(durationMicros);
+        }
 
         FaultInjector faults =
                 new FaultInjector(cluster, simulation.getSink(), random.nextInt(12), workload::probeShard);
@@ -138,6 +146,7 @@ public final class RandomRun {
             events.runFor(100);
         }
         isRepairedBeforeHealing = !simulation.hasUnfinishedRepair();
+        growth.stop();
         faults.healAll();
     }
 }

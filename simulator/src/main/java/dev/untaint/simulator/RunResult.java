@@ -1,5 +1,6 @@
 package dev.untaint.simulator;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.simulator.invariant.Violation;
 import java.util.List;
 
@@ -10,7 +11,8 @@ public record RunResult(
         long simulatedMillis,
         int committedRepairCount,
         boolean isRepairedBeforeHealing,
-        long acknowledgedCount) {
+        long acknowledgedCount,
+        List<LayoutChange> layoutChanges) {
     @Override
     public String toString() {
         return "seed " + seed + ": " + (violations.isEmpty() ? "passed" : violations.getFirst());

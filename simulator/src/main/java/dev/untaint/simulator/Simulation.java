@@ -127,6 +127,7 @@ public final class Simulation {
                         Stream.of("an administrator's command").filter(_ -> administrator.hasPendingCommands()),
                         Stream.of("a call in transit")
                                 .filter(_ -> cluster.getNetwork().hasCallsInTransit()),
+                        Stream.of("a layout change").filter(_ -> durableState.hasTransfer()),
                         durableState.getRepairs().stream().filter(Simulation::isUnfinished),
                         clients.getRequests().stream().filter(ClientRequest::isPending),
                         durableState.getStreams().stream().filter(stream -> hasWork(stream.summary(), durableState)),
@@ -142,6 +143,7 @@ public final class Simulation {
 
     boolean hasUnfinishedRepair() {
         return administrator.hasPendingCommands()
+                || cluster.getDurableState().hasTransfer()
                 || cluster.getDurableState().getRepairs().stream().anyMatch(Simulation::isUnfinished);
     }
 

@@ -60,11 +60,15 @@ public final class SimulatorMain implements Callable<Integer> {
                 .filter(result -> !result.violations().isEmpty())
                 .count();
         System.out.printf(
-                "%d seeds, %d failed: %d simulated seconds, %d committed repairs, %d acknowledged requests%n",
+                "%d seeds, %d failed: %d simulated seconds, %d committed repairs, %d layout changes,"
+                        + " %d acknowledged requests%n",
                 results.size(),
                 failedCount,
                 results.stream().mapToLong(RunResult::simulatedMillis).sum() / 1_000,
                 results.stream().mapToLong(RunResult::committedRepairCount).sum(),
+                results.stream()
+                        .mapToLong(result -> result.layoutChanges().size())
+                        .sum(),
                 results.stream().mapToLong(RunResult::acknowledgedCount).sum());
         return failedCount == 0 ? 0 : 1;
     }

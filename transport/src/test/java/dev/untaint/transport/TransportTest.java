@@ -224,7 +224,8 @@ class TransportTest {
                     directory,
                     directory.resolveSibling(port + ".pid")));
         }
-        return new ClusterFile(clusterId, "test", Map.of(), Settings.DEFAULTS, Path.of("/unused/token"), nodes);
+        return new ClusterFile(
+                clusterId, "test", Map.of(), Settings.DEFAULTS, Path.of("/unused/token"), nodes, List.of());
     }
 
     private static int[] findFreePorts(int count) {

@@ -2,7 +2,7 @@ package dev.untaint.core.cluster;
 
 import dev.untaint.core.message.ControlMessage;
 import java.util.Arrays;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 
 /**
  * A log node's estimate of cluster time: the median of the metadata nodes' wall clocks. Selectors compare times from
@@ -12,12 +12,13 @@ public final class ClusterClock {
     private static final long BROADCAST_MILLIS = 250;
 
     private final Environment environment;
-    private final Supplier<Topology> topology;
+    private final IntSupplier groupCount;
     private final RemoteClock[] sources = new RemoteClock[NodeIds.REPLICA_COUNT];
 
-    public ClusterClock(int nodeId, Supplier<Topology> topology, Environment environment) {
+    /** {@code groupCount} includes the groups that have yet to join. */
+    public ClusterClock(int nodeId, IntSupplier groupCount, Environment environment) {
         this.environment = environment;
-        this.topology = topology;
+        this.groupCount = groupCount;
         Arrays.setAll(sources, _ -> new RemoteClock());
         if (NodeIds.getGroup(nodeId) == NodeIds.METADATA_GROUP) {
             environment.clock().schedule(0, this::broadcastTime);
@@ -53,7 +54,7 @@ public final class ClusterClock {
 
     private void broadcastTime() {
         var sample = new ControlMessage.TimeSample(environment.clock().getWallMillis());
-        for (int group = 0; group < topology.get().getGroupCount(); group++) {
+        for (int group = 0; group < groupCount.getAsInt(); group++) {
             for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
                 environment.network().send(NodeIds.ofLogNode(group, replica), sample);
             }

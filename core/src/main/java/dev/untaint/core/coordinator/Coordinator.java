@@ -26,7 +26,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
         this.node = node;
         this.log = log;
-        this.state = new MetadataState(snapshot);
+        this.state = new MetadataState(node.topology().get(), snapshot);
     }
 
     @Override
@@ -90,6 +90,17 @@ public final class Coordinator implements ReplicatedStateMachine {
     /** Returns whether the groups' leaders hold the closure of an uncommitted repair, and has it traced if not. */
     public boolean requestClosure(long repairId) {
         return leader != null && leader.requestClosure(repairId);
+    }
+
+    /** A follower knows only the durable part of the status. */
+    public LayoutStatus getLayoutStatus() {
+        return leader != null
+                ? leader.createLayoutStatus()
+                : new LayoutStatus(
+                        state.getLayout().getTopology(),
+                        state.getLayout().getState().transfer(),
+                        0,
+                        METADATA_GROUP_NAME);
     }
 
     private RepairStatus createStatus(Repair repair) {

@@ -1,5 +1,6 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.cluster.Stamp;
@@ -24,6 +25,7 @@ final class CoordinatorLeader {
     private final GroupReports groups;
     private final RepairScheduler scheduler;
     private final ProgressMonitor monitor;
+    private final LayoutControl layoutControl;
     private final ReconcileLoop loop;
 
     /** One entry for each unapplied proposal. The log applies them in order. */
@@ -38,7 +40,8 @@ final class CoordinatorLeader {
         this.state = state;
         this.log = log;
         stamp = new Stamp(term, 0);
-        groups = new GroupReports(node);
+        groups = new GroupReports(node, state.getLayout());
+        layoutControl = new LayoutControl(node, state, groups, this::propose);
         scheduler = new RepairScheduler(node, state, groups, this::createStamp, this::propose);
         monitor = new ProgressMonitor(node, state, groups, scheduler);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
@@ -68,6 +71,10 @@ final class CoordinatorLeader {
         return monitor.createStatus(repair);
     }
 
+    LayoutStatus createLayoutStatus() {
+        return layoutControl.createStatus();
+    }
+
     boolean requestClosure(long repairId) {
         scheduler.keepPlanTraced(repairId);
         RunControl run = scheduler.findRun(repairId);
@@ -80,6 +87,7 @@ final class CoordinatorLeader {
     }
 
     private void reconcile() {
+        layoutControl.reconcile();
         scheduler.reconcile();
         monitor.recordProgress();
         sendDirectives();
@@ -91,7 +99,9 @@ final class CoordinatorLeader {
         ControlMessage.Decision decision = last == null || commit == null
                 ? null
                 : new ControlMessage.Decision(commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done);
+        LayoutState layout = state.getLayout().getState();
         List<Object> version = List.of(
+                layout.sequence(),
                 Optional.ofNullable(decision),
                 scheduler.getRuns().stream().map(RunControl::getVersion).toList());
         long now = node.getMonotonicMillis();
@@ -108,12 +118,20 @@ final class CoordinatorLeader {
                 - node.retentionMillis();
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
         createStamp();
-        for (int group = 0; group < groups.getGroupCount(); group++) {
+        // A group that is being added follows the members, and no run has a part for it.
+        int receiverCount = Math.max(
+                groups.getGroupCount(),
+                layout.transfer() == null ? 0 : layout.transfer().change().group() + 1);
+        for (int group = 0; group < receiverCount; group++) {
+            boolean member = group < groups.getGroupCount();
             List<ControlMessage.RunDirective> runs = new ArrayList<>();
             for (RunControl run : scheduler.getRuns()) {
-                runs.add(run.createDirective(group));
+                if (member) {
+                    runs.add(run.createDirective(group));
+                }
             }
-            var directive = new ControlMessage.GroupDirective(stamp, decision, runs, expireBeforeMillis, obsoleteEpoch);
+            var directive =
+                    new ControlMessage.GroupDirective(stamp, decision, runs, expireBeforeMillis, obsoleteEpoch, layout);
             int leaderNodeId = groups.findLiveLeader(group);
             if (leaderNodeId >= 0) {
                 node.send(leaderNodeId, directive);

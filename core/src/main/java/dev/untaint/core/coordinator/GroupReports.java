@@ -4,8 +4,9 @@ import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.GroupReport;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -20,14 +21,22 @@ final class GroupReports {
     private record Entry(int nodeId, GroupReport report, long receivedMillis) {}
 
     private final LogNodeContext node;
-    private final Map<Integer, Entry> entries = new TreeMap<>();
+    private final LayoutDecisions layout;
 
-    GroupReports(LogNodeContext node) {
+    /** Also has the groups that have yet to join. */
+    private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
+
+    GroupReports(LogNodeContext node, LayoutDecisions layout) {
+        this.layout = layout;
         this.node = node;
     }
 
     int getGroupCount() {
-        return node.topology().get().getGroupCount();
+        return layout.getTopology().getGroupCount();
+    }
+
+    private Collection<Entry> getMemberEntries() {
+        return entries.headMap(getGroupCount()).values();
     }
 
     void add(int senderNodeId, GroupReport report) {
@@ -44,16 +53,16 @@ final class GroupReports {
 
     /** Returns whether every group has sent a report, and the newest one satisfies {@code condition}. */
     boolean allMatch(Predicate<GroupReport> condition) {
-        return entries.size() == getGroupCount() && streamReports().allMatch(condition);
+        return getMemberEntries().size() == getGroupCount() && streamReports().allMatch(condition);
     }
 
     Stream<GroupReport> streamReports() {
-        return entries.values().stream().map(Entry::report);
+        return getMemberEntries().stream().map(Entry::report);
     }
 
     /** Returns the last known leaders, in group order. */
     List<ControlMessage.Leader> getLeaders() {
-        return entries.values().stream()
+        return getMemberEntries().stream()
                 .map(entry -> new ControlMessage.Leader(
                         entry.nodeId, entry.report.stamp().term()))
                 .toList();

@@ -1,5 +1,6 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
@@ -37,4 +38,21 @@ public sealed interface MetadataCommand {
     /** Changes nothing. Its commit proves that the leader's state was current. */
     @Tag(7)
     record Barrier() implements MetadataCommand {}
+
+    /** A command for the {@link LayoutDecisions}. */
+    sealed interface LayoutCommand extends MetadataCommand {}
+
+    /** Starts a transfer. It is accepted without one if {@code change} is in effect or in progress. */
+    @Tag(60)
+    record ChangeLayout(LayoutChange change) implements LayoutCommand {}
+
+    @Tag(61)
+    record CancelLayoutChange() implements LayoutCommand {}
+
+    /** Starts a handover, or ends one that the source has aborted, if the layout state still has {@code sequence}. */
+    @Tag(62)
+    record SetHandover(long sequence, boolean handingOver) implements LayoutCommand {}
+
+    @Tag(63)
+    record FinishLayoutChange(long sequence) implements LayoutCommand {}
 }

@@ -3,6 +3,6 @@ package dev.untaint.core.coordinator;
 import java.util.List;
 
 /** The immutable state of the metadata group at a checkpoint. */
-public record MetadataSnapshot(List<Repair> repairs, long lastRepairId, long lastOrder) {
-    public static final MetadataSnapshot EMPTY = new MetadataSnapshot(List.of(), 0, 0);
+public record MetadataSnapshot(List<Repair> repairs, long lastRepairId, long lastOrder, LayoutSnapshot layout) {
+    public static final MetadataSnapshot EMPTY = new MetadataSnapshot(List.of(), 0, 0, LayoutSnapshot.EMPTY);
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.CommandResult.Accepted;
 import dev.untaint.core.coordinator.CommandResult.Conflict;
 import java.util.Collection;
@@ -19,17 +20,23 @@ final class MetadataState {
     private static final int MAX_CANCELLED_REPAIRS = 1_000;
 
     private final NavigableMap<Long, Repair> repairs = new TreeMap<>();
+    private final LayoutDecisions layout;
     private long lastRepairId;
     private long lastOrder;
 
-    MetadataState(MetadataSnapshot snapshot) {
+    MetadataState(Topology topology, MetadataSnapshot snapshot) {
+        layout = new LayoutDecisions(topology, snapshot.layout());
         snapshot.repairs().forEach(this::putRepair);
         lastRepairId = snapshot.lastRepairId();
         lastOrder = snapshot.lastOrder();
     }
 
     MetadataSnapshot createSnapshot() {
-        return new MetadataSnapshot(List.copyOf(repairs.values()), lastRepairId, lastOrder);
+        return new MetadataSnapshot(List.copyOf(repairs.values()), lastRepairId, lastOrder, layout.createSnapshot());
+    }
+
+    LayoutDecisions getLayout() {
+        return layout;
     }
 
     Collection<Repair> getRepairs() {
@@ -67,6 +74,7 @@ final class MetadataState {
     CommandResult apply(MetadataCommand command) {
         return switch (command) {
             case MetadataCommand.Barrier _ -> new Accepted(0);
+            case MetadataCommand.LayoutCommand layoutCommand -> layout.apply(layoutCommand, findCurrent() != null);
             case MetadataCommand.Create create -> createRepair(create);
             case MetadataCommand.Apply(long id, long maxTaintedRequests) ->
                 updateRepair(id, repair -> switch (repair.state()) {

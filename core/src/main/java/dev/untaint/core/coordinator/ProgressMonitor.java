@@ -91,6 +91,9 @@ final class ProgressMonitor {
         if (run != null) {
             return run.describeWaits();
         }
+        if (state.getLayout().getState().isHandingOver()) {
+            return List.of("the layout change");
+        }
         Repair current = state.findCurrent();
         if (current != null && current.id() != repair.id()) {
             return List.of("repair " + current.id());

@@ -74,6 +74,10 @@ final class RepairScheduler {
         if (proposing) {
             return;
         }
+        if (state.getLayout().getState().isHandingOver()) {
+            runs.clear(); // Records change their group or their shard, so every closure is traced again.
+            return;
+        }
         Repair current = state.findCurrent();
         if (current != null && current.state() instanceof Repair.Committed commit) {
             runs.clear();

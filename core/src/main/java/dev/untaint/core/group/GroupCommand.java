@@ -1,9 +1,11 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.MemberBatch;
 
@@ -40,4 +42,20 @@ sealed interface GroupCommand {
     /** Changes nothing. Its commit proves that the leader's state was current. */
     @Tag(8)
     record Barrier() implements GroupCommand {}
+
+    /** A command for the {@link GroupLayout}. */
+    sealed interface LayoutCommand extends GroupCommand {}
+
+    @Tag(30)
+    record FollowLayout(LayoutState layout) implements LayoutCommand {}
+
+    /** Decides the handover of {@code sequence}. A split is valid only for the {@code writerEpoch} that has drained. */
+    @Tag(31)
+    record SealCopy(long sequence, long writerEpoch) implements LayoutCommand {}
+
+    @Tag(32)
+    record AbortHandover(long sequence) implements LayoutCommand {}
+
+    @Tag(33)
+    record AddCopy(ControlMessage.CopyReply reply) implements LayoutCommand {}
 }

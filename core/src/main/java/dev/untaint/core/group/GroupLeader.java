@@ -1,10 +1,11 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
@@ -30,8 +31,11 @@ final class GroupLeader {
     private final GroupTerm term;
     private final Map<Integer, ShardSession> sessions = new LinkedHashMap<>();
     private final RepairParticipant participant;
+    private final CopySource copySource;
+    private final CopyTarget copyTarget;
     private final List<Consumer<Boolean>> barriers = new ArrayList<>();
-    private @Nullable Topology topology;
+    private @Nullable History sessionsHistory;
+    private long proposedLayoutSequence;
     private List<Object> reportedState = List.of();
     private long reportMillis;
     private int coordinatorNodeId = -1;
@@ -40,15 +44,19 @@ final class GroupLeader {
     GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber) {
         term = new GroupTerm(node, state, log, termNumber, this::reconcile);
         participant = new RepairParticipant(term, sessions.values());
+        copySource = new CopySource(term, sessions);
+        copyTarget = new CopyTarget(term);
         addSessions();
     }
 
+    /** The owned history is replaced whenever the set of streams changes. */
+    @SuppressWarnings("ReferenceEquality")
     private void addSessions() {
-        Topology current = term.node.topology().get();
-        if (current != topology) {
-            topology = current;
-            for (ShardInfo shard : current.getShards()) {
-                if (shard.group() == term.node.getGroup()) {
+        GroupLayout layout = term.state.getLayout();
+        if (layout.getOwnedHistory() != sessionsHistory) {
+            sessionsHistory = layout.getOwnedHistory();
+            for (ShardInfo shard : layout.getTopology().getShards()) {
+                if (layout.holdsStream(shard.id())) {
                     sessions.computeIfAbsent(shard.id(), _ -> new ShardSession(term, shard, this::reconcileIfActive));
                 }
             }
@@ -56,6 +64,7 @@ final class GroupLeader {
     }
 
     void onApplied() {
+        addSessions();
         term.onApplied();
     }
 
@@ -77,6 +86,7 @@ final class GroupLeader {
     void onShardMessage(int shardId, StreamMessage.FromShard message) {
         ShardSession session = sessions.get(shardId);
         if (session == null) {
+            copyTarget.onShardMessage(shardId, message);
             return;
         }
         switch (message) {
@@ -84,6 +94,7 @@ final class GroupLeader {
             case StreamMessage.OpenStream open -> session.getStream().onOpen(open);
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
+            case StreamMessage.KeysDrained drained -> copySource.onKeysDrained(shardId, drained);
             case StreamMessage.ShardStatus status -> {
                 if (session.onStatus(status)) {
                     reconcileIfActive();
@@ -96,6 +107,7 @@ final class GroupLeader {
         switch (message) {
             case ControlMessage.GroupDirective directive -> {
                 if (participant.onDirective(directive)) {
+                    followLayout(directive.layout());
                     coordinatorNodeId = senderNodeId;
                     directiveMillis = term.node.getMonotonicMillis();
                     term.loop.requestRun();
@@ -114,27 +126,41 @@ final class GroupLeader {
                     run.onAck(NodeIds.getGroup(senderNodeId), ack);
                 }
             }
+            case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
+            case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
     }
 
+    private void followLayout(LayoutState layout) {
+        if (layout.sequence()
+                > Math.max(
+                        proposedLayoutSequence,
+                        term.state.getLayout().getFollowed().sequence())) {
+            proposedLayoutSequence = layout.sequence();
+            term.propose(new GroupCommand.FollowLayout(layout), term.loop::requestRun);
+        }
+    }
+
     private void reconcileIfActive() {
-        if (participant.isActive()) {
+        if (participant.isActive() || copySource.isDeciding()) {
             term.loop.requestRun();
         }
     }
 
     private void reconcile() {
-        addSessions();
+        copySource.reconcile();
         participant.reconcile();
+        copyTarget.reconcile(participant.isActive());
         sendReport();
     }
 
     /** Sends a report at once if it lets the coordinator take its next step, and otherwise periodically. */
     private void sendReport() {
         long now = term.node.getMonotonicMillis();
-        ControlMessage.GroupReport report = participant.createReport();
+        ControlMessage.GroupReport report = participant.createReport(copyTarget.createReport());
         List<Object> decisiveState = new ArrayList<>();
+        decisiveState.add(report.layout().progress());
         decisiveState.add(Objects.requireNonNullElse(report.prepared(), Stamp.ZERO));
         decisiveState.add(
                 report.finish().activity().waitingFor().isEmpty()

@@ -21,12 +21,21 @@ public record GroupSnapshot(
         Stamp savedRunId,
         List<MemberBatch> savedMembers,
         long expiredOffset,
-        long expiredBeforeMillis) {
-    public static final GroupSnapshot EMPTY =
-            new GroupSnapshot(List.of(), List.of(), List.of(), null, Stamp.ZERO, List.of(), 0, 0);
+        long expiredBeforeMillis,
+        GroupLayoutSnapshot layout) {
+    public static final GroupSnapshot EMPTY = new GroupSnapshot(
+            List.of(), List.of(), List.of(), null, Stamp.ZERO, List.of(), 0, 0, GroupLayoutSnapshot.EMPTY);
 
     public GroupSnapshot withCommitted(List<PreparedRepair> repairs) {
         return new GroupSnapshot(
-                streams, commits, repairs, prepared, savedRunId, savedMembers, expiredOffset, expiredBeforeMillis);
+                streams,
+                commits,
+                repairs,
+                prepared,
+                savedRunId,
+                savedMembers,
+                expiredOffset,
+                expiredBeforeMillis,
+                layout);
     }
 }

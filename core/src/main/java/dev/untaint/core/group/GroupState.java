@@ -1,6 +1,7 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.GroupCommand.AppendRecords;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
@@ -9,6 +10,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +26,13 @@ final class GroupState {
     private final List<StreamMessage.Commit> commits;
     private final List<PreparedRepair> committed;
     private final List<MemberBatch> savedMembers;
+    private final GroupLayout layout;
     private @Nullable PreparedRepair prepared;
     private Stamp savedRunId;
     private long expiredOffset;
     private long expiredBeforeMillis;
 
-    GroupState(GroupSnapshot snapshot, HistoryWriter history) {
+    GroupState(int group, Topology topology, GroupSnapshot snapshot, HistoryWriter history) {
         this.history = history;
         snapshot.streams().forEach(stream -> streams.put(stream.shardId(), stream));
         commits = new ArrayList<>(snapshot.commits());
@@ -39,6 +42,7 @@ final class GroupState {
         savedRunId = snapshot.savedRunId();
         expiredOffset = snapshot.expiredOffset();
         expiredBeforeMillis = snapshot.expiredBeforeMillis();
+        layout = new GroupLayout(group, topology, snapshot.layout(), this, history);
     }
 
     GroupSnapshot createSnapshot() {
@@ -50,13 +54,16 @@ final class GroupState {
                 savedRunId,
                 List.copyOf(savedMembers),
                 expiredOffset,
-                expiredBeforeMillis);
+                expiredBeforeMillis,
+                layout.createSnapshot());
     }
 
     void apply(GroupCommand command) {
         switch (command) {
-            case GroupCommand.Open(int shardId, var owner) ->
+            case GroupCommand.Open(int shardId, var owner) -> {
                 streams.put(shardId, getStream(shardId).withOwner(owner));
+                layout.pinInitialDigest(owner.layoutDigest());
+            }
             case AppendRecords append -> applyAppend(append);
             case GroupCommand.Close(int shardId, long writerEpoch) -> {
                 if (getStream(shardId).writerEpoch() == writerEpoch) {
@@ -78,6 +85,7 @@ final class GroupState {
                 }
             }
             case GroupCommand.Expire expiry -> applyExpiry(expiry);
+            case GroupCommand.LayoutCommand layoutCommand -> layout.apply(layoutCommand);
             case GroupCommand.Barrier _ -> {}
         }
     }
@@ -87,7 +95,11 @@ final class GroupState {
         StreamMessage.Append append = command.append();
         if (stream.accepts(append)) {
             if (append.recordCount() > 0) {
-                history.append(command.shardId(), append.firstPosition(), append.records(), command.timeMillis());
+                history.append(
+                        layout.getStreamId(command.shardId()),
+                        append.firstPosition(),
+                        append.records(),
+                        command.timeMillis());
             }
             streams.put(command.shardId(), stream.withAppend(append));
         }
@@ -115,17 +127,48 @@ final class GroupState {
     }
 
     private void applyExpiry(GroupCommand.Expire expiry) {
+        if (layout.isPinningHistory()) {
+            return;
+        }
         expiredOffset = Math.max(expiredOffset, expiry.offset());
         expiredBeforeMillis = Math.max(expiredBeforeMillis, expiry.beforeMillis());
         history.expire(expiredOffset);
+        layout.removeExpiredRanges(expiredOffset);
         committed.removeIf(repair -> isObsolete(repair.closure(), expiry.obsoleteEpoch()));
     }
 
     boolean isObsolete(Closure closure, int obsoleteEpoch) {
-        return closure.epoch() <= obsoleteEpoch && closure.endOffset() <= expiredOffset;
+        return closure.epoch() <= obsoleteEpoch
+                && closure.endOffset() <= expiredOffset
+                && !layout.getRanges().mayHaveMembers(closure.epoch());
     }
 
+    void putStream(StreamState stream) {
+        streams.put(stream.shardId(), stream);
+    }
+
+    /** Adds a closure that another group has committed. */
+    void addClosure(Closure closure) {
+        committed.add(new PreparedRepair(Stamp.ZERO, Stamp.ZERO, closure, List.of()));
+        committed.sort(Comparator.comparingInt(repair -> repair.closure().epoch()));
+    }
+
+    void setCommits(List<StreamMessage.Commit> allCommits) {
+        commits.clear();
+        commits.addAll(allCommits);
+    }
+
+    GroupLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns the history of the streams and keys that the group holds now. */
     History getHistory() {
+        return layout.getOwnedHistory();
+    }
+
+    /** Returns the history with all copies, under their stream ids. */
+    History getStoredHistory() {
         return history;
     }
 
@@ -135,7 +178,9 @@ final class GroupState {
     }
 
     Collection<StreamState> getStreams() {
-        return streams.values();
+        return streams.values().stream()
+                .filter(stream -> layout.holdsStream(stream.shardId()))
+                .toList();
     }
 
     int getEpoch() {
@@ -146,12 +191,17 @@ final class GroupState {
         return List.copyOf(commits.subList(Math.min(epoch, commits.size()), commits.size()));
     }
 
-    /** Returns the retained closures of the repairs before {@code epoch}, in epoch order. */
+    /** Returns the retained closures, in epoch order. */
+    List<Closure> getSavedClosures() {
+        return committed.stream().map(PreparedRepair::closure).toList();
+    }
+
+    /** Returns the retained closures before {@code epoch} as a fold needs them: see {@link CopiedRanges}. */
     List<Closure> getClosuresBefore(int epoch) {
-        return committed.stream()
-                .map(PreparedRepair::closure)
-                .filter(closure -> closure.epoch() < epoch)
-                .toList();
+        return layout.getRanges()
+                .addRanges(getSavedClosures().stream()
+                        .filter(closure -> closure.epoch() < epoch)
+                        .toList());
     }
 
     List<Closure> getClosures() {

@@ -30,7 +30,7 @@ final class HistoryExpiry {
 
     void reconcile(ControlMessage.GroupDirective directive, Collection<ShardSession> sessions) {
         long now = term.node.getMonotonicMillis();
-        if (now - checkedMillis < INTERVAL_MILLIS) {
+        if (now - checkedMillis < INTERVAL_MILLIS || term.state.getLayout().isPinningHistory()) {
             return;
         }
         checkedMillis = now;

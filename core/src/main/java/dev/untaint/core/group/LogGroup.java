@@ -1,6 +1,7 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.log.ReplicatedLog;
@@ -31,7 +32,7 @@ public final class LogGroup implements ReplicatedStateMachine {
     public LogGroup(LogNodeContext node, ReplicatedLog log, GroupSnapshot snapshot, HistoryWriter history) {
         this.node = node;
         this.log = log;
-        this.state = new GroupState(snapshot, history);
+        this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
     }
 
     @Override
@@ -61,6 +62,11 @@ public final class LogGroup implements ReplicatedStateMachine {
 
     public void onMessage(int senderNodeId, Message message) {
         if (message instanceof StreamMessage.FromShard request) {
+            if (getTopology().getVersion() > 0 && !state.getLayout().holdsStream(senderNodeId)) {
+                node.send(
+                        senderNodeId,
+                        new StreamMessage.LayoutUpdate(getTopology().getChanges()));
+            }
             if (leader != null) {
                 leader.onShardMessage(senderNodeId, request);
             } else {
@@ -88,8 +94,24 @@ public final class LogGroup implements ReplicatedStateMachine {
         }
     }
 
+    /** Returns the layout as this replica knows it. Any thread may call. */
+    public Topology getTopology() {
+        return state.getLayout().getTopology();
+    }
+
+    /** Returns the history of the streams and keys that the group holds now. */
     public History getHistory() {
         return state.getHistory();
+    }
+
+    /** Returns the history that the constructor got, which also has copies that are incomplete or have moved away. */
+    public History getStoredHistory() {
+        return state.getStoredHistory();
+    }
+
+    /** Returns each retained closure once, in epoch order. */
+    public List<Closure> getSavedClosures() {
+        return state.getSavedClosures();
     }
 
     public List<StreamState> getStreams() {
@@ -101,7 +123,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getCommitsAfter(0).stream().anyMatch(commit -> commit.repairId() == repairId);
     }
 
-    /** Returns the retained closures of the repairs before {@code epoch}, in epoch order. */
+    /** Returns the retained closures before {@code epoch} for a tracer. Copied streams repeat them. */
     public List<Closure> getClosuresBefore(int epoch) {
         return state.getClosuresBefore(epoch);
     }
@@ -113,7 +135,11 @@ public final class LogGroup implements ReplicatedStateMachine {
                 : leader.getRuns().stream()
                         .filter(run -> run.getRepairId() == repairId)
                         .map(run -> run.createClosure(run.getMembers()));
-        return Stream.concat(state.getClosures().stream().filter(closure -> closure.repairId() == repairId), traced)
+        return Stream.concat(
+                        state.getSavedClosures().stream()
+                                .filter(closure -> closure.repairId() == repairId)
+                                .map(state.getLayout().getRanges()::widenClosure),
+                        traced)
                 .findFirst()
                 .orElse(null);
     }

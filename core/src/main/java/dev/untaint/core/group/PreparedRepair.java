@@ -11,13 +11,7 @@ public record PreparedRepair(Stamp runId, Stamp attempt, Closure closure, List<I
         return new PreparedRepair(
                 runId,
                 attempt,
-                new Closure(
-                        closure.repairId(),
-                        closure.epoch(),
-                        closure.selector(),
-                        List.copyOf(batches),
-                        closure.firstOffset(),
-                        closure.endOffset()),
+                closure.withContent(batches, closure.firstOffset(), closure.endOffset()),
                 shardsWithWork);
     }
 }

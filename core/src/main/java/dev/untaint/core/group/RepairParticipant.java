@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.GroupDirective;
@@ -22,7 +23,7 @@ final class RepairParticipant {
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
-    private GroupDirective directive = new GroupDirective(Stamp.ZERO, null, List.of(), 0, 0);
+    private GroupDirective directive = new GroupDirective(Stamp.ZERO, null, List.of(), 0, 0, LayoutState.INITIAL);
 
     /** The run whose tracer fills the feeds. It outlives its entry in {@link #runs} once it is prepared. */
     private Stamp feedRunId = Stamp.ZERO;
@@ -166,13 +167,14 @@ final class RepairParticipant {
         }
     }
 
-    ControlMessage.GroupReport createReport() {
+    ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout) {
         PreparedRepair prepared = term.state.getPrepared();
         return new ControlMessage.GroupReport(
                 term.createStamp(),
                 runs.values().stream().map(run -> run.createReport(sessions)).toList(),
                 prepared == null ? null : prepared.attempt(),
-                createFinishReport());
+                createFinishReport(),
+                layout);
     }
 
     private ControlMessage.FinishReport createFinishReport() {

@@ -27,6 +27,9 @@ final class ShardSession {
     private long statusMillis;
     private long fenceMillis;
 
+    /** No status acknowledges a layout, so a new one is repeated for a while. */
+    private long layoutMillis = Long.MIN_VALUE / 2;
+
     ShardSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
         this.term = term;
         this.shard = shard;
@@ -102,10 +105,21 @@ final class ShardSession {
         if (fenceChanged) {
             fenceMillis = now;
         }
-        boolean lagging = status == null || status.fence() != null || status.loadedEpoch() < epoch;
+        var layout = new StreamMessage.ShardLayout(
+                term.state.getLayout().getTopology().getChanges(),
+                term.state.getLayout().findDrain(shard.id()));
+        if (directive != null && !layout.equals(directive.layout())) {
+            layoutMillis = now;
+        }
+        boolean lagging = now - layoutMillis < IDLE_RESEND_MILLIS
+                || layout.drain() != null
+                || status == null
+                || status.fence() != null
+                || status.loadedEpoch() < epoch;
         if (fenceChanged
                 || directive == null
                 || directive.epoch() != epoch
+                || !layout.equals(directive.layout())
                 || !Objects.equals(feedState, directive.feed())
                 || now - directiveMillis >= (repairActive || lagging ? ACTIVE_RESEND_MILLIS : IDLE_RESEND_MILLIS)) {
             directive = new ShardDirective(
@@ -114,7 +128,8 @@ final class ShardSession {
                     epoch,
                     term.state.getCommitsAfter(state.summary().finishedEpoch()),
                     fence,
-                    feedState);
+                    feedState,
+                    layout);
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

@@ -3,12 +3,15 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.History;
+import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's side of one stream: who owns it, its lease, and its appends and fetches. It lasts for one term.
@@ -17,6 +20,8 @@ import java.util.List;
  * of the term, because the previous leader may have granted one.
  */
 final class StreamSession {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamSession.class);
+
     /** Beyond this backlog of the log, appends are dropped, and the shards resend them. */
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
@@ -28,6 +33,7 @@ final class StreamSession {
     private long heardMillis;
     private long proposedSequence;
     private long fetchMillis = Long.MIN_VALUE;
+    private long refusedProcessId;
     private boolean changingOwner;
     private boolean fetching;
     private boolean ackScheduled;
@@ -62,6 +68,16 @@ final class StreamSession {
     }
 
     void onOpen(OpenStream request) {
+        if (request.layoutDigest() != term.state.getLayout().getInitialDigest()) {
+            if (refusedProcessId != request.processId()) {
+                refusedProcessId = request.processId();
+                LOG.error(
+                        "{} is refused: its cluster file has other initial nodes than the cluster was created with;"
+                                + " a node that came later must be listed in added_nodes",
+                        shard.getName());
+            }
+            return;
+        }
         StreamState stream = getState();
         boolean sameProcess = request.processId() == stream.processId() && stream.writerEpoch() > 0;
         if (changingOwner || (sameProcess ? request.openSequence() < stream.openSequence() : mayHoldLease())) {
@@ -162,12 +178,14 @@ final class StreamSession {
             return;
         }
         fetching = true;
+        StoredStream stored = term.state.getLayout().getStoredStream(shard.id());
+        var base = new StreamMessage.CopiedBase(stored.transferId(), stored.basePosition());
         History history = term.state.getHistory();
         term.submitRead(
                 () -> history.fetch(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
                 page -> {
                     fetching = false;
-                    term.node.send(shard.id(), new StreamMessage.Fetched(request.fetchId(), page));
+                    term.node.send(shard.id(), new StreamMessage.Fetched(request.fetchId(), page, base));
                 },
                 error -> {
                     fetching = false;

@@ -1,7 +1,10 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -24,8 +27,20 @@ public record StreamState(
         long crashCount,
         StreamSummary summary) {
 
+    static final Codec<StreamState> CODEC = Codecs.get(StreamState.class);
+
     static StreamState createEmpty(int shardId) {
         return new StreamState(shardId, 0, 0, 0, false, true, 0, 0, 0, 0, StreamSummary.EMPTY);
+    }
+
+    /** Returns the stream of a shard that is split from this one. Its ids will be later than each commit's selector. */
+    StreamState createSplitStream(int newShardId, List<StreamMessage.Commit> commits) {
+        long idFloorMillis = commits.stream()
+                .mapToLong(StreamMessage.Commit::selectorEndMillis)
+                .max()
+                .orElse(0);
+        var epochs = new StreamSummary(0, 0, summary.epoch(), summary.finishedEpoch(), 0, 0);
+        return new StreamState(newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, crashCount, epochs);
     }
 
     StreamState withOwner(StreamMessage.OpenStream owner) {

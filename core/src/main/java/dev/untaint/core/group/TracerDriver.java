@@ -44,7 +44,7 @@ final class TracerDriver {
         tracer = new Tracer(
                 job,
                 term.state.getHistory(),
-                term.node.topology().get(),
+                term.state.getLayout().getTopology(),
                 term.node.environment().background(),
                 term.node.maxTracerBytes());
     }

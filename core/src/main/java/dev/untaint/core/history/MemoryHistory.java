@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class MemoryHistory implements HistoryWriter {
     private final List<Entry> entries = new ArrayList<>();
     private final Int2LongOpenHashMap endPositions = new Int2LongOpenHashMap();
     private final Map<Term, IntArrayList> postings = new HashMap<>();
+    private final Map<Integer, String> registeredServices = new TreeMap<>();
     private int indexedCount;
     private int startOffset;
 
@@ -49,6 +51,7 @@ public final class MemoryHistory implements HistoryWriter {
         copy.entries.addAll(entries);
         copy.endPositions.putAll(endPositions);
         copy.startOffset = startOffset;
+        registeredServices.forEach(copy::registerStream);
         return copy;
     }
 
@@ -63,6 +66,12 @@ public final class MemoryHistory implements HistoryWriter {
             entries.add(new Entry(shardId, position, bytes, indexer.isWrite(), maxTimeMillis));
             endPositions.put(shardId, position);
         }
+    }
+
+    @Override
+    public synchronized void registerStream(int streamId, String service) {
+        registeredServices.put(streamId, service);
+        indexer.registerStream(streamId, service);
     }
 
     @Override

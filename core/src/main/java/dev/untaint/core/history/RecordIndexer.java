@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.TraceId;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.Supplier;
 
@@ -14,7 +15,7 @@ public final class RecordIndexer {
     private static final int INITIAL_CAPACITY = 16;
 
     private final Supplier<Topology> topology;
-    private final long[] serviceHashes = new long[NodeIds.MAX_SHARDS];
+    private long[] serviceHashes = new long[NodeIds.MAX_SHARDS];
     private byte[] indexOrdinals = new byte[INITIAL_CAPACITY];
     private long[] terms = new long[INITIAL_CAPACITY];
     private int termCount;
@@ -47,6 +48,12 @@ public final class RecordIndexer {
                 addOpTerms(keyTerm, op);
             }
         }
+    }
+
+    /** See {@link HistoryWriter#registerStream}. */
+    public void registerStream(int streamId, String service) {
+        serviceHashes = LongArrays.grow(serviceHashes, streamId + 1);
+        serviceHashes[streamId] = Terms.hashService(service);
     }
 
     public int getTermCount() {

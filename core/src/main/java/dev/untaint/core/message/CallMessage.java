@@ -87,4 +87,12 @@ public sealed interface CallMessage extends Message {
     /** The child request has ended, and will never start again. */
     @Tag(71)
     record ChildEnded(long childId, Outcome outcome, boolean saturated) implements CallMessage {}
+
+    /** A call that has not started, passed on by a former owner of its key. The replies go to {@code senderNodeId}. */
+    @Tag(90)
+    record RedirectedInvoke(int senderNodeId, Invoke invoke) implements CallMessage {}
+
+    /** Like {@link RedirectedInvoke}, for a client's request. */
+    @Tag(91)
+    record RedirectedForward(int senderNodeId, Forward forward) implements CallMessage {}
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.message;
 
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.repair.MemberBatch;
@@ -24,7 +25,12 @@ public sealed interface ControlMessage extends Message {
      */
     @Tag(33)
     record GroupDirective(
-            Stamp stamp, @Nullable Decision commit, List<RunDirective> runs, long expireBeforeMillis, int obsoleteEpoch)
+            Stamp stamp,
+            @Nullable Decision commit,
+            List<RunDirective> runs,
+            long expireBeforeMillis,
+            int obsoleteEpoch,
+            LayoutState layout)
             implements ControlMessage {}
 
     /** {@code done} is false while the coordinator waits for the shards. */
@@ -68,7 +74,7 @@ public sealed interface ControlMessage extends Message {
      */
     @Tag(34)
     record GroupReport(
-            Stamp stamp, List<RunReport> runs, @Nullable Stamp prepared, FinishReport finish)
+            Stamp stamp, List<RunReport> runs, @Nullable Stamp prepared, FinishReport finish, LayoutReport layout)
             implements ControlMessage {}
 
     /**
@@ -98,4 +104,37 @@ public sealed interface ControlMessage extends Message {
 
     @Tag(36)
     record MembersAck(Stamp runId, long batchCount) implements ControlMessage {}
+
+    /** A group's part in the transfer of the {@link LayoutState} with {@code sequence}. */
+    record LayoutReport(long sequence, TransferProgress progress, long copiedBytes) {}
+
+    /** {@code ABORTED} is the source's answer to a handover. The others describe the target. */
+    enum TransferProgress {
+        NONE,
+        COPYING,
+        LOADING_SHARD,
+        READY,
+        ABORTED,
+        COMPLETE
+    }
+
+    /**
+     * The target of a transfer asks for its next page.
+     *
+     * @param closureEpochs the closures that the target has. It needs all others up to {@code maxEpoch}.
+     * @param batchCount the batches that it has of the first of those
+     */
+    @Tag(50)
+    record CopyRequest(
+            long transferId,
+            long pageIndex,
+            List<Integer> closureEpochs,
+            int maxEpoch,
+            int batchCount,
+            CopyCursor cursor)
+            implements ControlMessage {}
+
+    /** {@code timeMillis} is the source's cluster time. */
+    @Tag(51)
+    record CopyReply(long transferId, long pageIndex, long timeMillis, CopyPage page) implements ControlMessage {}
 }

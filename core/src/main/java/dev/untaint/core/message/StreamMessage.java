@@ -1,5 +1,6 @@
 package dev.untaint.core.message;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
@@ -24,9 +25,10 @@ public sealed interface StreamMessage extends Message {
      *
      * @param processId random, and constant for the life of the process
      * @param openSequence increases each time this process has discarded its state
+     * @param layoutDigest of the initial layout in the cluster file of the shard
      */
     @Tag(0)
-    record OpenStream(long processId, long openSequence) implements FromShard {}
+    record OpenStream(long processId, long openSequence, long layoutDigest) implements FromShard {}
 
     /**
      * The shard owns the stream, whose records up to {@code endPosition} are durable. It has no lease yet.
@@ -85,7 +87,12 @@ public sealed interface StreamMessage extends Message {
     record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor) implements FromShard {}
 
     @Tag(7)
-    record Fetched(long fetchId, StreamPage page) implements FromGroup {}
+    record Fetched(long fetchId, StreamPage page, CopiedBase base) implements FromGroup {}
+
+    /** The records up to {@code position} are the pages of a base state, as the transfer has cut it. */
+    record CopiedBase(long transferId, long position) {
+        public static final CopiedBase NONE = new CopiedBase(0, 0);
+    }
 
     /**
      * The repair state that the shard must follow. The shard ignores one that is not after the last that it took.
@@ -102,7 +109,9 @@ public sealed interface StreamMessage extends Message {
             int epoch,
             List<Commit> commits,
             @Nullable Stamp fence,
-            @Nullable Feed feed) implements FromGroup {}
+            @Nullable Feed feed,
+            ShardLayout layout)
+            implements FromGroup {}
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
     record Commit(int epoch, long repairId, long selectorEndMillis) {}
@@ -149,4 +158,24 @@ public sealed interface StreamMessage extends Message {
 
     @Tag(12)
     record LookupResult(long lookupId, long[] undoneRequestIds) implements FromGroup {}
+
+    /** Stamps order only the directives with equally many {@code changes}, since each group has its own terms. */
+    record ShardLayout(List<LayoutChange> changes, @Nullable KeyDrain drain) {
+        public static final ShardLayout INITIAL = new ShardLayout(List.of(), null);
+    }
+
+    /** The shard must hold new calls and effects on the keys whose split hash is at least {@code firstHash}. */
+    record KeyDrain(long sequence, int firstHash) {}
+
+    /** No record after {@code position} concerns the keys of the drain with {@code sequence}, while that lasts. */
+    @Tag(20)
+    record KeysDrained(long writerEpoch, long sequence, long position) implements FromShard {}
+
+    /** The sender's layout. Any log node sends it to a shard whose stream its group does not hold. */
+    @Tag(21)
+    record LayoutUpdate(List<LayoutChange> changes) implements FromGroup {}
+
+    /** The shard is not part of the layout yet. If {@code canPrefetch}, it may fetch the copy that is made for it. */
+    @Tag(22)
+    record StreamPending(long term, boolean canPrefetch) implements FromGroup {}
 }

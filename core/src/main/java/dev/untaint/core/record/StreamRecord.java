@@ -85,5 +85,9 @@ public sealed interface StreamRecord {
     @Tag(9)
     record RepairFinished(int epoch, long[] timedOutRequestIds) implements RepairRecord {}
 
+    /** Entries of the store, which stand for expired records in a copy of a stream. */
+    @Tag(30)
+    record BaseEntries(List<byte[]> keys, List<byte[]> values) implements StreamRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

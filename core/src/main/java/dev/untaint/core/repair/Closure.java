@@ -12,6 +12,10 @@ import java.util.List;
 public record Closure(
         long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
 
+    public Closure withContent(List<MemberBatch> otherBatches, long otherFirstOffset, long otherEndOffset) {
+        return new Closure(repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset);
+    }
+
     /** Searches every batch, so bulk users build a hash set instead. */
     public boolean contains(long requestId) {
         for (MemberBatch batch : batches) {

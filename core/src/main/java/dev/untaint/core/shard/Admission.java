@@ -81,6 +81,10 @@ final class Admission {
             } else {
                 parked.add(call);
             }
+        } else if (call.stepCount == 0 && !session.handover.ownsKey(call.key)) {
+            session.calls.redirect(call, context.topology.followSplits(context.info.id(), call.key));
+        } else if (session.handover.holdsCall(call)) {
+            parked.add(call);
         } else if (!call.query && session.repair.isHoldingCommands()) {
             session.holds.beginHold(call, nowMillis);
             parked.add(call);

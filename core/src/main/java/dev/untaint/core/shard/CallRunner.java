@@ -33,6 +33,10 @@ final class CallRunner {
         return calls.size();
     }
 
+    List<Call> getCalls() {
+        return calls;
+    }
+
     void startRoot(Call call) {
         call.callBudget = context.options.limits().maxCallsPerRequest();
         start(call);
@@ -212,6 +216,12 @@ final class CallRunner {
             remove(call);
             startRoot(next);
         }
+    }
+
+    /** Passes a call that has not started to the shard that now owns its key. */
+    void redirect(Call call, int ownerId) {
+        remove(call);
+        call.origin.redirect(call, ownerId);
     }
 
     void abortUndone(Call call) {

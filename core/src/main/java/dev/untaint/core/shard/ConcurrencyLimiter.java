@@ -56,6 +56,11 @@ final class ConcurrencyLimiter {
         saturated |= downstreamSaturated;
     }
 
+    /** Releases a request that did not run here. */
+    void cancel() {
+        activeCount--;
+    }
+
     void endWindow(long nowMillis) {
         // A window that ends late means that the event loop is saturated, even if nothing has completed.
         boolean late = nowMillis - windowStartMillis > MIN_TARGET_MILLIS + WINDOW_MILLIS;

@@ -3,9 +3,13 @@ package dev.untaint.core.shard;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.store.StoredEffect;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,7 @@ final class Effects {
     }
 
     private static final class Entry {
+        final String key;
         final Op.Emit emit;
         State state = State.NOT_ATTEMPTED;
         long dueMillis;
@@ -36,8 +41,9 @@ final class Effects {
 
         @Nullable Runnable onAttemptEnded;
 
-        Entry(Op.Emit emit) {
-            this.emit = emit;
+        Entry(StoredEffect effect) {
+            key = effect.key();
+            emit = effect.emit();
             dueMillis = Ids.getTimeMillis(emit.effectId()) + emit.delayMillis();
         }
     }
@@ -48,8 +54,13 @@ final class Effects {
     private final PriorityQueue<Entry> waiting =
             new PriorityQueue<>(Comparator.<Entry>comparingLong(entry -> entry.dueMillis)
                     .thenComparingLong(entry -> entry.emit.effectId()));
+    private final List<Entry> attempting = new ArrayList<>();
+
+    /** Due effects on keys that are being drained. */
+    private final List<Entry> held = new ArrayList<>();
+
     private long payloadBytes;
-    private int attemptCount;
+
     private long lastExecutionPosition;
 
     Effects(Session session, ShardContext context) {
@@ -70,22 +81,47 @@ final class Effects {
     }
 
     boolean hasRunningAttempts() {
-        return attemptCount > 0;
+        return !attempting.isEmpty();
     }
 
     boolean isSaturated() {
         return OutboxLimits.isSaturated(
-                attemptCount >= MAX_CONCURRENT_ATTEMPTS ? waiting.size() : 0, entries.size(), payloadBytes);
+                attempting.size() >= MAX_CONCURRENT_ATTEMPTS ? waiting.size() : 0, entries.size(), payloadBytes);
     }
 
     void restore(RecoveredState state) {
-        state.effects().values().forEach(emit -> add(emit, 0));
-        state.attemptedEffectIds().forEach(effectId -> entries.get(effectId.longValue()).state = State.ATTEMPTED);
+        state.effects().forEach((effectId, effect) -> {
+            // After a split, the stores of both shards may have the entry.
+            if (session.handover.ownsKey(effect.key())) {
+                add(effect, 0);
+                if (state.attemptedEffectIds().contains(effectId)) {
+                    entries.get(effectId.longValue()).state = State.ATTEMPTED;
+                }
+            }
+        });
+    }
+
+    boolean isAttempting(Predicate<String> keyCondition) {
+        return attempting.stream().anyMatch(entry -> keyCondition.test(entry.key));
+    }
+
+    /** Ends the hold of a drain, and forgets the effects of the keys that the shard has given up. */
+    void releaseHeldEffects() {
+        waiting.addAll(held);
+        held.clear();
+        waiting.removeIf(entry -> {
+            boolean givenUp = !session.handover.ownsKey(entry.key);
+            if (givenUp) {
+                remove(entry.emit.effectId());
+            }
+            return givenUp;
+        });
     }
 
     /** Adds an emit of the step at {@code position}. */
-    void add(Op.Emit emit, long position) {
-        Entry entry = new Entry(emit);
+    void add(StoredEffect effect, long position) {
+        Op.Emit emit = effect.emit();
+        Entry entry = new Entry(effect);
         entries.put(emit.effectId(), entry);
         payloadBytes += emit.payload().length;
         session.stream.runWhenDurable(position, () -> {
@@ -119,17 +155,21 @@ final class Effects {
             return;
         }
         long dueClockMillis = context.getDueClockMillis();
-        while (attemptCount < MAX_CONCURRENT_ATTEMPTS
+        while (attempting.size() < MAX_CONCURRENT_ATTEMPTS
                 && !waiting.isEmpty()
                 && waiting.element().dueMillis <= dueClockMillis) {
             Entry entry = waiting.remove();
             long effectId = entry.emit.effectId();
-            if (entries.containsKey(effectId) && !session.repair.isMemberEffect(effectId)) {
+            if (!session.handover.ownsKey(entry.key)) {
+                remove(effectId);
+            } else if (session.handover.isDraining(entry.key)) {
+                held.add(entry);
+            } else if (entries.containsKey(effectId) && !session.repair.isMemberEffect(effectId)) {
                 long position = entry.state == State.NOT_ATTEMPTED
                         ? session.stream.append(new StreamRecord.EffectAttempted(effectId))
                         : 0;
                 entry.state = State.ATTEMPTING;
-                attemptCount++;
+                attempting.add(entry);
                 session.stream.awaitDurable(
                         position,
                         () -> context.code.executeEffect(
@@ -143,7 +183,7 @@ final class Effects {
 
     private void endAttempt(Entry entry, boolean succeeded) {
         long effectId = entry.emit.effectId();
-        attemptCount--;
+        attempting.remove(entry);
         entry.state = State.ATTEMPTED;
         context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
         if (!succeeded) {

@@ -7,7 +7,7 @@ import dev.untaint.core.message.StreamMessage;
 /** Tracks which replica leads the shard's log group, and sends to it. */
 final class GroupLink {
     private final Network network;
-    private final int group;
+    private int group;
     private int leaderReplica;
     private long term;
 
@@ -24,6 +24,20 @@ final class GroupLink {
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
             network.send(NodeIds.ofLogNode(group, replica), message);
         }
+    }
+
+    boolean isInGroup(int nodeId) {
+        return NodeIds.getGroup(nodeId) == group;
+    }
+
+    /** Returns whether {@code nextGroup} is another group. */
+    boolean changeGroup(int nextGroup) {
+        if (nextGroup == group) {
+            return false;
+        }
+        group = nextGroup;
+        term = 0;
+        return true;
     }
 
     boolean isLeader(int nodeId) {

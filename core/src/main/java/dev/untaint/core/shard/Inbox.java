@@ -45,6 +45,12 @@ final class Inbox {
         public void keepAlive() {
             // The sender has no timeout: it delivers again.
         }
+
+        @Override
+        public void redirect(Call call, int ownerId) {
+            // The sender's watermark is valid only for this shard, so the sender itself must deliver to the owner.
+            runningIds.remove(call.request.id());
+        }
     };
     private final Map<Integer, Sender> senders = new LinkedHashMap<>();
     private final Long2ObjectOpenHashMap<Marker> markers = new Long2ObjectOpenHashMap<>();

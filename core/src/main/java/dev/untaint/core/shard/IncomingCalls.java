@@ -15,10 +15,12 @@ final class IncomingCalls {
     final class Caller implements Origin {
         private final int nodeId;
         private final long callId;
+        private final CallMessage.Invoke invoke;
 
-        private Caller(int nodeId, long callId) {
+        private Caller(int nodeId, CallMessage.Invoke invoke) {
             this.nodeId = nodeId;
-            this.callId = callId;
+            this.callId = invoke.callId();
+            this.invoke = invoke;
         }
 
         void reply(Call call, CallOutput output, boolean confirmed) {
@@ -51,6 +53,11 @@ final class IncomingCalls {
         public void keepAlive() {
             session.send(nodeId, new CallMessage.KeepAlive(callId));
         }
+
+        @Override
+        public void redirect(Call call, int ownerId) {
+            session.send(ownerId, new CallMessage.RedirectedInvoke(nodeId, invoke));
+        }
     }
 
     private final Session session;
@@ -63,7 +70,7 @@ final class IncomingCalls {
     }
 
     void onInvoke(int senderNodeId, CallMessage.Invoke invoke) {
-        Caller caller = new Caller(senderNodeId, invoke.callId());
+        Caller caller = new Caller(senderNodeId, invoke);
         HandlerInfo handler = context.code.findHandler(invoke.handler());
         // The caller's view decides: it waited for its reads only if it expected a command handler.
         Call call = new Call(

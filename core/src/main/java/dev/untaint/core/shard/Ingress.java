@@ -8,6 +8,7 @@ import dev.untaint.core.record.RequestInfo;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes clients' requests: validates them, forwards them to the owner of their key, and sheds load. This is the only
@@ -40,16 +41,19 @@ final class Ingress {
         }
     }
 
+    /** A request that another shard has forwarded. */
+    private record Forwarded(int senderNodeId, CallMessage.Forward message) {}
+
     private final class Client implements Origin {
         final ConcurrencyLimiter limiter;
         final Consumer<IngressResponse> onResponse;
-        final Runnable onKeepAlive;
+        final @Nullable Forwarded forwarded;
         final long startMillis = context.getMonotonicMillis();
 
-        Client(ConcurrencyLimiter limiter, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+        Client(ConcurrencyLimiter limiter, Consumer<IngressResponse> onResponse, @Nullable Forwarded forwarded) {
             this.limiter = limiter;
             this.onResponse = onResponse;
-            this.onKeepAlive = onKeepAlive;
+            this.forwarded = forwarded;
         }
 
         @Override
@@ -63,7 +67,24 @@ final class Ingress {
 
         @Override
         public void keepAlive() {
-            onKeepAlive.run();
+            if (forwarded != null) {
+                session.send(forwarded.senderNodeId, new CallMessage.KeepAlive(forwarded.message.callId()));
+            }
+        }
+
+        @Override
+        public void redirect(Call call, int ownerId) {
+            countRequest(-1, call.input.length);
+            limiter.cancel();
+            if (forwarded != null) {
+                session.send(ownerId, new CallMessage.RedirectedForward(forwarded.senderNodeId, forwarded.message));
+            } else {
+                RequestInfo info = call.request;
+                forward(
+                        new IngressRequest(call.key, call.handler, info.principal(), info.traceId(), call.input),
+                        ownerId,
+                        onResponse);
+            }
         }
     }
 
@@ -80,7 +101,7 @@ final class Ingress {
     }
 
     void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {
-        accept(request, onResponse, () -> {});
+        accept(request, onResponse, null);
     }
 
     void onForward(int senderNodeId, CallMessage.Forward forward) {
@@ -96,7 +117,7 @@ final class Ingress {
                                 response.epoch(),
                                 response.underRepair(),
                                 response.output().body())),
-                () -> session.send(senderNodeId, new CallMessage.KeepAlive(forward.callId())));
+                new Forwarded(senderNodeId, forward));
     }
 
     void onForwardReply(CallMessage.ForwardReply reply) {
@@ -116,7 +137,7 @@ final class Ingress {
         }
     }
 
-    private void accept(IngressRequest request, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+    private void accept(IngressRequest request, Consumer<IngressResponse> onResponse, @Nullable Forwarded forwarded) {
         ShardInfo owner;
         HandlerInfo handler;
         try {
@@ -133,23 +154,27 @@ final class Ingress {
                     IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
         } else if (requestCount >= MAX_REQUESTS || inputBytes >= MAX_INPUT_BYTES) {
             refuse(onResponse, "too many requests in progress");
-        } else if (owner.id() == context.info.id()) {
-            admit(request, handler, onResponse, onKeepAlive);
+        } else if (owner.id() == context.info.id() || forwarded != null) {
+            // The sender's layout may be newer than this shard's. If it is older, admission redirects the request.
+            admit(request, handler, onResponse, forwarded);
         } else {
-            context.count(Counter.REQUESTS_FORWARDED);
-            countRequest(1, request.input().length);
-            long callId =
-                    session.pendingReplies.add(new ForwardedRequest(owner.id(), request.input().length, onResponse));
-            session.send(
-                    owner.id(),
-                    new CallMessage.Forward(
-                            callId,
-                            request.key(),
-                            request.handler(),
-                            request.principal(),
-                            request.traceId(),
-                            request.input()));
+            forward(request, owner.id(), onResponse);
         }
+    }
+
+    private void forward(IngressRequest request, int ownerId, Consumer<IngressResponse> onResponse) {
+        context.count(Counter.REQUESTS_FORWARDED);
+        countRequest(1, request.input().length);
+        long callId = session.pendingReplies.add(new ForwardedRequest(ownerId, request.input().length, onResponse));
+        session.send(
+                ownerId,
+                new CallMessage.Forward(
+                        callId,
+                        request.key(),
+                        request.handler(),
+                        request.principal(),
+                        request.traceId(),
+                        request.input()));
     }
 
     private HandlerInfo findPublicHandler(String name) {
@@ -162,7 +187,10 @@ final class Ingress {
     }
 
     private void admit(
-            IngressRequest request, HandlerInfo handler, Consumer<IngressResponse> onResponse, Runnable onKeepAlive) {
+            IngressRequest request,
+            HandlerInfo handler,
+            Consumer<IngressResponse> onResponse,
+            @Nullable Forwarded forwarded) {
         String saturation = handler.query() ? null : session.findSaturation();
         ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
         if (saturation != null) {
@@ -173,7 +201,7 @@ final class Ingress {
             context.count(Counter.REQUESTS_ADMITTED);
             countRequest(1, request.input().length);
             RequestInfo info = new RequestInfo(Ids.NONE, Ids.NONE, request.principal(), request.traceId());
-            Client client = new Client(limiter, onResponse, onKeepAlive);
+            Client client = new Client(limiter, onResponse, forwarded);
             session.calls.startRoot(new Call(
                     client,
                     info,

@@ -7,4 +7,7 @@ interface Origin {
 
     /** Called periodically while a call takes long. */
     void keepAlive();
+
+    /** Called in place of {@link #respond} for a call that has not started, and whose key has another owner now. */
+    void redirect(Call call, int ownerId);
 }

@@ -11,6 +11,7 @@ import dev.untaint.core.store.StoredSend;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
@@ -36,8 +37,8 @@ final class Outbox {
     private static final class Entry {
         final RequestInfo child;
         final Op.Send send;
-        final Route route;
         final long dueMillis;
+        Route route;
         int epoch;
         long redeliveryMillis;
         boolean completed;
@@ -98,6 +99,9 @@ final class Outbox {
 
     void restore(RecoveredState state) {
         for (StoredSend stored : state.sends().values()) {
+            if (Ids.getShardId(stored.send().childId()) != context.info.id()) {
+                continue; // It stays with the shard from which this one was split.
+            }
             // A finished repair has looked up every pending send.
             add(new StoredSend(stored.sender(), Math.max(stored.epoch(), state.finishedEpoch()), stored.send()), 0);
         }
@@ -120,9 +124,29 @@ final class Outbox {
         route.unsettled.add(entry);
         inputBytes += send.input().length;
         session.stream.runWhenDurable(position, () -> {
-            route.undelivered.add(entry);
-            deliverDueEntries(route);
+            entry.route.undelivered.add(entry);
+            deliverDueEntries(entry.route);
         });
+    }
+
+    /** Moves all entries to their keys' present owners at once, so that each watermark covers its receiver's keys. */
+    void rerouteEntries() {
+        for (Route route : List.copyOf(routes.values())) {
+            for (Entry entry : List.copyOf(route.unsettled)) {
+                int ownerId = context.topology.followSplits(route.nodeId, entry.send.key());
+                if (ownerId != route.nodeId) {
+                    route.unsettled.remove(entry);
+                    entry.route = routes.computeIfAbsent(ownerId, Route::new);
+                    entry.route.unsettled.add(entry);
+                    if (route.delivered.remove(entry.child.id()) != null) {
+                        route.deliveredBytes -= entry.send.input().length;
+                        entry.route.undelivered.add(entry);
+                    }
+                }
+            }
+            route.undelivered.removeIf(
+                    entry -> entry.route.nodeId != route.nodeId && entry.route.undelivered.add(entry));
+        }
     }
 
     void onTick(long nowMillis) {
@@ -195,7 +219,7 @@ final class Outbox {
             context.count(outcome == Outcome.REQUEST_UNDONE ? Counter.CHILDREN_DROPPED : Counter.CHILDREN_FAILED);
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(childId, outcome));
-        session.stream.runWhenDurable(position, () -> route.unsettled.remove(entry));
+        session.stream.runWhenDurable(position, () -> entry.route.unsettled.remove(entry));
         deliverDueEntries(route);
     }
 

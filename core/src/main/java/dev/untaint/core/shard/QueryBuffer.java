@@ -33,6 +33,10 @@ final class QueryBuffer {
         return reads.isEmpty() && compressionCount == 0;
     }
 
+    boolean isCompressing() {
+        return compressionCount > 0;
+    }
+
     void add(QueryRead read) {
         if (reads.isEmpty()) {
             flushMillis = context.getMonotonicMillis() + FLUSH_MILLIS;

@@ -1,8 +1,8 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.record.Op;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
+import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.StoredMarker;
 import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
@@ -17,7 +17,7 @@ record RecoveredState(
         int finishedEpoch,
         long changedFields,
         Map<Long, StoredSend> sends,
-        Map<Long, Op.Emit> effects,
+        Map<Long, StoredEffect> effects,
         Set<Long> attemptedEffectIds,
         Map<Long, StoredMarker> markers,
         Map<Long, Long> watermarks) {
@@ -29,7 +29,7 @@ record RecoveredState(
                 repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
                 readTable(store, Table.SEND, StoredSend.CODEC::decode),
-                readTable(store, Table.EFFECT, StoreLayout.EFFECT_CODEC::decode),
+                readTable(store, Table.EFFECT, StoredEffect.CODEC::decode),
                 readTable(store, Table.ATTEMPT, value -> value).keySet(),
                 readTable(store, Table.MARKER, StoredMarker.CODEC::decode),
                 readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode));

@@ -16,12 +16,19 @@ final class Recovery {
     private static final long RESEND_MILLIS = 500;
     private static final long PARTIAL_BASE_POSITION = -1;
 
+    /** The end position while the stream is a copy that still grows. */
+    private static final long UNKNOWN_END_POSITION = Long.MAX_VALUE;
+
     private final Session session;
     private final ShardContext context;
 
     private long endPosition;
     private long position;
     private long basePosition;
+
+    /** The transfer from whose first record the store has been built. */
+    private long baseTransferId;
+
     private long pageCount;
     private long resendMillis;
     private StreamMessage.@Nullable Fetch fetch;
@@ -31,8 +38,23 @@ final class Recovery {
         this.context = context;
     }
 
-    void start(long endPosition) {
-        this.endPosition = endPosition;
+    /** Follows the copy that will become the stream, so that little is left to fetch at {@link #start}. */
+    void prefetch() {
+        if (endPosition != UNKNOWN_END_POSITION) {
+            start(UNKNOWN_END_POSITION);
+        }
+    }
+
+    void start(long streamEndPosition) {
+        boolean prefetching = endPosition == UNKNOWN_END_POSITION;
+        endPosition = streamEndPosition;
+        if (prefetching) {
+            if (fetch != null && fetch.baseCursor() == null) {
+                fetch = null;
+                continueAfter(position);
+            }
+            return;
+        }
         session.storeWriter.submit(context.store::getAppliedPosition, session.guard(applied -> {
             if (applied == PARTIAL_BASE_POSITION || applied > endPosition) {
                 restartFromEmptyStore();
@@ -56,6 +78,15 @@ final class Recovery {
     void onFetched(StreamMessage.Fetched fetched) {
         StreamMessage.Fetch request = fetch;
         if (request == null || request.fetchId() != fetched.fetchId()) {
+            return;
+        }
+        boolean firstBasePage = fetched.page() instanceof StreamPage.Base && request.baseCursor() == null;
+        if (firstBasePage || (position == 0 && request.baseCursor() == null)) {
+            baseTransferId = fetched.base().transferId();
+        } else if (position < fetched.base().position()
+                && baseTransferId != fetched.base().transferId()) {
+            fetch = null;
+            restartFromEmptyStore(); // The pages of a base state do not delete what the store has beyond them.
             return;
         }
         switch (fetched.page()) {

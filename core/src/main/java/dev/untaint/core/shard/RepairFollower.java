@@ -8,6 +8,7 @@ import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * only after a restart in mid-sweep, until the new feed is complete.
  */
 final class RepairFollower {
+    private static final Comparator<ShardDirective> DIRECTIVE_ORDER = Comparator.<ShardDirective>comparingInt(
+                    directive -> directive.layout().changes().size())
+            .thenComparing(ShardDirective::stamp);
+
     private final Session session;
     private final ShardContext context;
 
@@ -102,9 +107,10 @@ final class RepairFollower {
     }
 
     void onDirective(ShardDirective next) {
-        if (directive != null && !next.stamp().isAfter(directive.stamp())) {
+        if (directive != null && DIRECTIVE_ORDER.compare(next, directive) <= 0) {
             return;
         }
+        session.handover.onDirective(next.layout().drain());
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
         boolean feedChanged = !Objects.equals(feedId, nextFeedId);

@@ -41,6 +41,7 @@ final class Session {
     final Lookups lookups;
     final RepairFollower repair;
     final HoldStatistics holds;
+    final KeyHandover handover;
 
     private final ShardContext context;
     private final Consumer<RuntimeException> onCorruption;
@@ -72,6 +73,7 @@ final class Session {
         lookups = new Lookups(this, context);
         repair = new RepairFollower(this, context);
         holds = new HoldStatistics(context);
+        handover = new KeyHandover(this, context);
     }
 
     /** {@code idFloorMillis} is the latest time that an id of another process may have. */
@@ -84,6 +86,20 @@ final class Session {
                         context.ids.getLastMillis() - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS);
         stream.open(opened.writerEpoch(), opened.endPosition());
         recovery.start(opened.endPosition());
+    }
+
+    /** The shard is not in the layout yet. Calls that arrive early wait for it, as during a short outage. */
+    void standBy(boolean canPrefetch) {
+        lastServingMillis = context.getMonotonicMillis();
+        if (canPrefetch) {
+            recovery.prefetch();
+        }
+    }
+
+    void onLayoutChanged() {
+        outbox.rerouteEntries();
+        effects.releaseHeldEffects();
+        execute(admission::retryParkedCalls);
     }
 
     void onRecovered(RecoveredState state) {
@@ -170,6 +186,8 @@ final class Session {
             case CallMessage.Forward forward -> ingress.onForward(senderNodeId, forward);
             case CallMessage.ForwardReply reply -> ingress.onForwardReply(reply);
             case CallMessage.Invoke invoke -> incomingCalls.onInvoke(senderNodeId, invoke);
+            case CallMessage.RedirectedInvoke(int nodeId, var invoke) -> incomingCalls.onInvoke(nodeId, invoke);
+            case CallMessage.RedirectedForward(int nodeId, var forward) -> ingress.onForward(nodeId, forward);
             case CallMessage.Reply reply -> outgoingCalls.onReply(reply);
             case CallMessage.Confirm confirm -> outgoingCalls.onConfirm(confirm);
             case CallMessage.KeepAlive(long callId) -> pendingReplies.keepAlive(callId);

@@ -1,12 +1,16 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.store.Store;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,10 @@ public final class Shard {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long TICK_MILLIS = 50;
     private static final long OPEN_RESEND_MILLIS = 200;
+
+    /** After this many unanswered requests, the shard asks the metadata group's nodes whether its stream has moved. */
+    private static final int OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST = 25;
+
     private static final long DRAIN_TIMEOUT_MILLIS = 3_000;
     private static final long RELEASE_TIMEOUT_MILLIS = 2_000;
 
@@ -49,6 +57,8 @@ public final class Shard {
     private long phaseDeadlineMillis = Long.MIN_VALUE;
     private long openSequence = 1;
     private long lastWriterEpoch = -1;
+    private int openAttemptCount;
+    private long standbyUntilMillis = Long.MIN_VALUE;
     private @Nullable Runnable onStopped;
 
     public Shard(
@@ -95,9 +105,13 @@ public final class Shard {
         context.events.execute(() -> session.ingress.submit(request, onResponse));
     }
 
-    /** Returns whether the shard has recovered, knows the repair state, holds a lease and is not stopping. */
+    /**
+     * Returns whether the shard has recovered, knows the repair state, holds a lease and is not stopping. A shard that
+     * waits to be added to the layout also serves, by forwarding every request.
+     */
     public boolean isServing() {
-        return session.isDispatching(context.getMonotonicMillis());
+        long now = context.getMonotonicMillis();
+        return session.isDispatching(now) || (phase == Phase.OPENING && now < standbyUntilMillis);
     }
 
     /**
@@ -156,8 +170,22 @@ public final class Shard {
     }
 
     private void onGroupMessage(int senderNodeId, StreamMessage.FromGroup message) {
+        if (message instanceof StreamMessage.LayoutUpdate update) {
+            adoptLayout(update.changes());
+        } else if (message instanceof StreamMessage.ShardDirective directive) {
+            adoptLayout(directive.layout().changes());
+        }
+        if (!context.group.isInGroup(senderNodeId)) {
+            return;
+        }
         long writerEpoch = session.stream.getWriterEpoch();
         switch (message) {
+            case StreamMessage.StreamPending pending
+            when phase == Phase.OPENING -> {
+                context.group.followLeader(senderNodeId, pending.term());
+                standbyUntilMillis = context.getMonotonicMillis() + Leases.DURATION_MILLIS;
+                session.standBy(pending.canPrefetch());
+            }
             case StreamMessage.StreamOpened opened -> onStreamOpened(senderNodeId, opened);
             case StreamMessage.AppendAck ack
             when ack.writerEpoch() == writerEpoch -> {
@@ -187,6 +215,23 @@ public final class Shard {
         }
     }
 
+    /** To the session, a move of its stream is a change of leader: the new group continues the same writer epoch. */
+    private void adoptLayout(List<LayoutChange> changes) {
+        if (changes.size() <= context.topology.getVersion()) {
+            return;
+        }
+        context.topology = context.topology.withChanges(changes);
+        session.onLayoutChanged();
+        ShardInfo self = context.topology.findShard(context.info.id());
+        if (self != null && context.group.changeGroup(self.group())) {
+            LOG.info("The stream of {} is in log group {}", self.getName(), self.group());
+            session.stream.resendAppends();
+        }
+        if (phase == Phase.OPENING) {
+            requestStream();
+        }
+    }
+
     private void followLeader(int nodeId, long term) {
         if (context.group.followLeader(nodeId, term)) {
             session.stream.resendAppends();
@@ -195,7 +240,12 @@ public final class Shard {
 
     private void requestStream() {
         // The leader stays silent while another process has a lease, so silence cannot tell the shard who leads.
-        context.group.sendToAll(new StreamMessage.OpenStream(processId, openSequence));
+        var request = new StreamMessage.OpenStream(processId, openSequence, context.topology.getInitialDigest());
+        context.group.sendToAll(request);
+        if (++openAttemptCount % OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST == 0) {
+            int replica = openAttemptCount / OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST % NodeIds.REPLICA_COUNT;
+            context.environment.network().send(NodeIds.ofLogNode(NodeIds.METADATA_GROUP, replica), request);
+        }
         enterPhase(Phase.OPENING, OPEN_RESEND_MILLIS);
     }
 
@@ -203,6 +253,7 @@ public final class Shard {
         if (phase != Phase.OPENING || opened.processId() != processId || opened.openSequence() != openSequence) {
             return;
         }
+        openAttemptCount = 0;
         phase = Phase.OPEN;
         context.count(Counter.STREAM_OPENS);
         context.group.followLeader(senderNodeId, opened.term());

@@ -11,7 +11,7 @@ import java.util.Map;
 /** What lasts as long as the process, across the {@link Session sessions} of its stream. */
 final class ShardContext {
     final ShardInfo info;
-    final Topology topology;
+
     final ShardOptions options;
     final Environment environment;
     final Store store;
@@ -20,6 +20,9 @@ final class ShardContext {
     final RemoteClock clusterClock = new RemoteClock();
     final IdGenerator ids;
     final GroupLink group;
+
+    /** The newest layout that a log node has sent. The threads of handlers read it too. */
+    volatile Topology topology;
 
     private final long[] counts = new long[Counter.values().length];
     private long lastMessageId;

@@ -5,6 +5,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.StoredSend;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -78,7 +79,7 @@ final class StepRecorder {
                     step.key.lastStepPosition = position;
                 }
                 case Op.Send send -> session.outbox.add(new StoredSend(call.request, call.epoch, send), position);
-                case Op.Emit emit -> session.effects.add(emit, position);
+                case Op.Emit emit -> session.effects.add(new StoredEffect(call.key, emit), position);
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {
                     continue;
                 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.store;
 
+import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
@@ -9,6 +10,7 @@ import dev.untaint.core.record.Value;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Defines a store as a function of a stream. Shards and the base states of a history both use it.
@@ -20,10 +22,9 @@ import java.util.function.Consumer;
  */
 public final class StoreLayout {
     /** Changes whenever the layout does. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     public static final Codec<Long> NUMBER_CODEC = Codecs.get(Long.class);
-    public static final Codec<Op.Emit> EFFECT_CODEC = Codecs.get(Op.Emit.class);
 
     /** The last activated epoch. */
     public static final long REPAIR_EPOCH = 0;
@@ -39,6 +40,12 @@ public final class StoreLayout {
         switch (record) {
             case StreamRecord.Step step -> addStep(position, step, sink);
             case StreamRecord.QueryBatch _ -> {}
+            case StreamRecord.BaseEntries entries -> {
+                for (int index = 0; index < entries.keys().size(); index++) {
+                    sink.accept(new Mutation(
+                            entries.keys().get(index), entries.values().get(index)));
+                }
+            }
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.MarkersExpired expired -> {
                 sink.accept(createNumber(Table.WATERMARK, expired.senderShardId(), expired.watermarkMillis()));
@@ -84,6 +91,16 @@ public final class StoreLayout {
         return value == null ? StoredField.ABSENT : StoredField.CODEC.decode(value);
     }
 
+    /** Returns the key to which an entry belongs, or null if it belongs to the shard as a whole. */
+    public static @Nullable String findKey(byte[] entryKey, byte[] value) {
+        if (entryKey[0] == Table.FIELD.getTag()) {
+            return new ByteReader(entryKey, 1, entryKey.length - 1).readString();
+        }
+        return entryKey[0] == Table.EFFECT.getTag()
+                ? StoredEffect.CODEC.decode(value).key()
+                : null;
+    }
+
     public static boolean hasPrefix(byte[] key, byte[] prefix) {
         return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
     }
@@ -102,7 +119,9 @@ public final class StoreLayout {
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
                 }
                 case Op.Emit emit ->
-                    sink.accept(new Mutation(Table.EFFECT.createKey(emit.effectId()), EFFECT_CODEC.encode(emit)));
+                    sink.accept(new Mutation(
+                            Table.EFFECT.createKey(emit.effectId()),
+                            StoredEffect.CODEC.encode(new StoredEffect(step.key(), emit))));
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
             }
         }

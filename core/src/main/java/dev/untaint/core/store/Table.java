@@ -8,7 +8,7 @@ public enum Table {
     FIELD('F'),
     /** By child id: a {@link StoredSend}. */
     SEND('S'),
-    /** By effect id: the emit op of an effect that is neither executed nor resolved. */
+    /** By effect id: a {@link StoredEffect} that is neither executed nor resolved. */
     EFFECT('E'),
     /** By effect id: an empty value, if the pending effect has an attempt record. */
     ATTEMPT('A'),

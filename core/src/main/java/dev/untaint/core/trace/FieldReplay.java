@@ -24,7 +24,7 @@ final class FieldReplay {
         long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
         FoldState state = new FoldState();
         loader.reader.visitOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, offset -> {
-            if (offset >= context.endOffset && isRepaired(offset)) {
+            if (isRepaired(offset)) {
                 return false;
             }
             EventBlock record = new EventBlock(offset, 1);
@@ -41,6 +41,6 @@ final class FieldReplay {
 
     private boolean isRepaired(long offset) {
         RecordView record = loader.reader.read(offset);
-        return record == null || record.getEpoch() >= context.job.epoch();
+        return record != null && record.getEpoch() >= context.job.epoch();
     }
 }

@@ -3,18 +3,20 @@ package dev.untaint.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.coordinator.CommandResult.Accepted;
 import dev.untaint.core.coordinator.CommandResult.Conflict;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MetadataStateTest {
     private static final Selector SELECTOR = new Selector("attacker", 0, 1, null, null);
 
-    private final MetadataState state = new MetadataState(MetadataSnapshot.EMPTY);
+    private final MetadataState state = new MetadataState(new Topology(1, List.of()), MetadataSnapshot.EMPTY);
 
     @Test
     void returnsTheSameRepairForAnIdempotencyKey() {
@@ -42,7 +44,8 @@ class MetadataStateTest {
         createRepair(true, "", 0);
         state.apply(new MetadataCommand.Apply(1, Long.MAX_VALUE));
         Codec<MetadataSnapshot> codec = Codecs.get(MetadataSnapshot.class);
-        MetadataState restored = new MetadataState(codec.decode(codec.encode(state.createSnapshot())));
+        MetadataState restored =
+                new MetadataState(new Topology(1, List.of()), codec.decode(codec.encode(state.createSnapshot())));
         assertThat(restored.findCurrent()).extracting(Repair::id).isEqualTo(2L);
     }
 

@@ -65,7 +65,9 @@ final class FakeGroup {
             case StreamMessage.OpenStream open -> open(open);
             case Append append when stalled -> stalledAppends.add(append);
             case Append append -> append(append);
-            case StreamMessage.Fetch fetch -> send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch)));
+            case StreamMessage.KeysDrained drained -> throw new AssertionError("no directive asked for " + drained);
+            case StreamMessage.Fetch fetch ->
+                send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch), StreamMessage.CopiedBase.NONE));
             case StreamMessage.ShardStatus status -> statuses.add(status);
             case StreamMessage.Lookup lookup -> {
                 lookups.add(lookup);
@@ -144,7 +146,8 @@ final class FakeGroup {
 
     StreamMessage.ShardDirective createDirective() {
         stamp = stamp.next();
-        return new StreamMessage.ShardDirective(stamp, writerEpoch, commits.size(), commits, fence, feed);
+        return new StreamMessage.ShardDirective(
+                stamp, writerEpoch, commits.size(), commits, fence, feed, StreamMessage.ShardLayout.INITIAL);
     }
 
     void send(Message message) {

@@ -46,7 +46,7 @@ public final class AdminServer implements AutoCloseable {
             config.concurrency.useVirtualThreads = true;
             config.http.maxRequestSize = MAX_BODY_BYTES;
             config.http.compressionStrategy = CompressionStrategy.NONE;
-            registerRoutes(config.routes);
+            registerRoutes(config.routes, cluster);
         });
     }
 
@@ -54,7 +54,7 @@ public final class AdminServer implements AutoCloseable {
         server.start(address.getHostString(), address.getPort());
     }
 
-    private void registerRoutes(RoutesConfig routes) {
+    private void registerRoutes(RoutesConfig routes, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         Routing routing = new Routing(replicas.getContext(), leaders);
         routes.before("/v1/*", this::authenticate);
@@ -63,6 +63,7 @@ public final class AdminServer implements AutoCloseable {
         new RepairEndpoints(local, routing, leaders).register(routes);
         new ReportEndpoints(replicas.getContext(), local, routing, leaders).register(routes);
         new ClusterEndpoints(replicas, local, routing, leaders).register(routes);
+        new LayoutEndpoints(local, routing, cluster).register(routes);
         routes.exception(HttpResponseException.class, this::respondWithError);
         routes.exception(Exception.class, this::respondWithError);
     }

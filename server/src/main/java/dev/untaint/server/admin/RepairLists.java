@@ -76,7 +76,11 @@ record RepairLists(
     private <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
         Topology topology = node.topology().get();
         history.find(
-                Index.REPAIR, Terms.ofRepair(closure.epoch()), closure.endOffset(), history.getEndOffset(), stored -> {
+                Index.REPAIR,
+                Terms.ofRepair(closure.epoch()),
+                closure.firstOffset(),
+                history.getEndOffset(),
+                stored -> {
                     if (committed
                             && type.isInstance(stored.record())
                             && type.cast(stored.record()).epoch() == closure.epoch()) {

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.history.SegmentHistory;
@@ -47,9 +48,9 @@ final class GroupMachine extends HostedMachine<LogGroup> {
 
     /** While the history's disk is behind or full, appends are dropped, and the shards resend them. */
     void onMessage(int senderNodeId, Message message) {
-        boolean refused = message instanceof StreamMessage.Append append
-                && append.recordCount() > 0
-                && history.getProblem() != null;
+        boolean hasRecords = message instanceof ControlMessage.CopyReply
+                || (message instanceof StreamMessage.Append append && append.recordCount() > 0);
+        boolean refused = hasRecords && history.getProblem() != null;
         if (!refused && findMachine() != null) {
             machine.onMessage(senderNodeId, message);
         }

@@ -44,7 +44,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final LogNodeContext context;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
-    private volatile Topology topology;
+    private volatile int fileGroupCount;
     private volatile @Nullable GroupMachine group;
     private volatile @Nullable MetadataMachine metadata;
     private @Nullable Future<?> clusterFileCheck;
@@ -53,16 +53,23 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         this.host = host;
         this.config = config;
         clusterFile = host.getClusterFile();
-        topology = clusterFile.toTopology();
+        Topology initialTopology = clusterFile.toTopology();
+        fileGroupCount = clusterFile.getLogGroupCount();
         Environment environment = host.getEnvironment();
         context = new LogNodeContext(
                 config.getNodeId(),
-                () -> topology,
+                () -> getTopology(initialTopology),
                 environment,
-                host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> topology, environment)),
+                host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> fileGroupCount, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
                 clusterFile.settings().maxClosureRequests(),
                 Runtime.getRuntime().maxMemory() / 100 * TRACER_HEAP_PERCENT);
+    }
+
+    /** Returns the layout that this node's log group has applied. Any thread may call. */
+    private Topology getTopology(Topology initialTopology) {
+        GroupMachine machine = group;
+        return machine == null ? initialTopology : machine.machine.getTopology();
     }
 
     public void start() throws IOException {
@@ -122,7 +129,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private void followClusterFile() {
         if (!host.getClusterFile().equals(clusterFile)) {
             clusterFile = host.getClusterFile();
-            topology = clusterFile.toTopology();
+            fileGroupCount = clusterFile.getLogGroupCount();
             replicas.forEach(replica -> replica.log.updatePeers(getPeers(replica.port)));
         }
     }

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
@@ -56,13 +57,24 @@ public final class Cluster {
                 (node, log) -> new Coordinator(node, log, MetadataSnapshot.EMPTY),
                 Cluster::saveCoordinator,
                 durableState::applyMetadataEntry);
-        for (int group = 0; group < options.groupCount(); group++) {
-            startGroup(group);
+        while (groupLogs.size() < options.groupCount()) {
+            startGroup();
         }
         topology.getShards().forEach(shard -> shardNodes.add(new ShardNode(this, shard)));
     }
 
-    private void startGroup(int group) {
+    /** Starts a shard that is not part of the layout yet. */
+    public ShardNode startShard(String service, int group) {
+        shardNodes.add(new ShardNode(
+                this,
+                new ShardInfo(shardNodes.size(), service, getShardNodes(service).size(), group)));
+        return shardNodes.getLast();
+    }
+
+    /** Starts the nodes of the next log group. */
+    public void startGroup() {
+        int group = groupLogs.size();
+        durableState.addGroup();
         groupLogs.add(new ReplicaSet<>(
                 "log group " + group,
                 events,
@@ -85,7 +97,7 @@ public final class Cluster {
     private static Checkpoint<LogGroup> saveGroup(LogGroup group) {
         Codec<GroupSnapshot> codec = Codecs.get(GroupSnapshot.class);
         GroupSnapshot snapshot = group.createSnapshot();
-        PagedHistory history = ((PagedHistory) group.getHistory()).copy();
+        PagedHistory history = ((PagedHistory) group.getStoredHistory()).copy();
         return (node, log) -> new LogGroup(node, log, codec.decode(codec.encode(snapshot)), history.copy());
     }
 
@@ -97,7 +109,7 @@ public final class Cluster {
 
     LogNodeContext createContext(int nodeId, SimulatedProcess process) {
         Environment environment = network.createEnvironment(nodeId, process);
-        ClusterClock clock = new ClusterClock(nodeId, this::getTopology, environment);
+        ClusterClock clock = new ClusterClock(nodeId, this::getStartedGroupCount, environment);
         return new LogNodeContext(
                 nodeId,
                 this::getTopology,
@@ -120,6 +132,12 @@ public final class Cluster {
         return options;
     }
 
+    /** Includes the groups that have yet to join. */
+    public int getStartedGroupCount() {
+        return groupLogs.size();
+    }
+
+    /** Returns the initial layout. {@link DurableState} has the present one. */
     public Topology getTopology() {
         return topology;
     }
@@ -152,12 +170,18 @@ public final class Cluster {
         return shardNodes;
     }
 
+    public List<ShardNode> getShardNodes(String service) {
+        return shardNodes.stream()
+                .filter(node -> node.getInfo().service().equals(service))
+                .toList();
+    }
+
     public Node getNode(int nodeId) {
         return NodeIds.isLogNode(nodeId) ? logNodes.get(nodeId - NodeIds.ofLogNode(0, 0)) : shardNodes.get(nodeId);
     }
 
     public ShardNode getOwner(String service, String key) {
-        return shardNodes.get(
-                Objects.requireNonNull(topology.findOwner(service, key)).id());
+        return shardNodes.get(Objects.requireNonNull(durableState.getTopology().findOwner(service, key))
+                .id());
     }
 }

@@ -1,6 +1,9 @@
 package dev.untaint.simulator.cluster;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataSnapshot;
@@ -15,7 +18,11 @@ import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,10 +36,11 @@ public final class DurableState {
     public static final long NEVER = Long.MAX_VALUE;
 
     private final EventQueue events;
-    private final Topology topology;
+    private final LogNodeContext node;
     private final List<LogGroup> groups = new ArrayList<>();
     private final Coordinator coordinator;
     private final List<DurableRecord> records = new ArrayList<>();
+    private final Map<Integer, Long> firstEndPositions = new HashMap<>();
     private final List<Long> commitTimestamps = new ArrayList<>();
     private final List<Long> doneTimestamps = new ArrayList<>();
     private final List<Consumer<DurableRecord>> listeners = new ArrayList<>();
@@ -67,11 +75,20 @@ public final class DurableState {
 
     DurableState(EventQueue events, LogNodeContext node) {
         this.events = events;
-        topology = node.topology().get();
+        this.node = node;
         coordinator = new Coordinator(node, new UnusedLog(), MetadataSnapshot.EMPTY);
-        for (int group = 0; group < topology.getGroupCount(); group++) {
-            groups.add(new LogGroup(node, new UnusedLog(), GroupSnapshot.EMPTY, new MemoryHistory(node.topology())));
-        }
+    }
+
+    void addGroup() {
+        var follower = new LogNodeContext(
+                NodeIds.ofLogNode(groups.size(), 0),
+                node.topology(),
+                node.environment(),
+                node.clusterClock(),
+                node.retentionMillis(),
+                node.maxClosureSize(),
+                node.maxTracerBytes());
+        groups.add(new LogGroup(follower, new UnusedLog(), GroupSnapshot.EMPTY, new MemoryHistory(node.topology())));
     }
 
     public void addListener(Consumer<DurableRecord> listener) {
@@ -79,12 +96,26 @@ public final class DurableState {
     }
 
     void applyGroupEntry(int group, List<byte[]> commands) {
-        History history = groups.get(group).getHistory();
+        long timestamp = events.createTimestamp();
+        commands.forEach(command -> applyGroupCommand(group, command, timestamp));
+    }
+
+    /** The history from before the command hides copied records, so each record is taken once, when it is appended. */
+    @SuppressWarnings("ReferenceEquality")
+    private void applyGroupCommand(int group, byte[] command, long timestamp) {
+        History history = getHistory(group);
+        Topology topology = groups.get(group).getTopology();
         long fromOffset = history.getEndOffset();
         int closureCount = getClosures(group).size();
-        groups.get(group).apply(commands);
+        groups.get(group).apply(List.of(command));
+        if (getHistory(group) != history) {
+            events.log(() -> "durable: log group " + group + " has "
+                    + groups.get(group).getTopology().getChanges());
+            groups.get(group)
+                    .getStreams()
+                    .forEach(stream -> firstEndPositions.putIfAbsent(stream.shardId(), stream.endPosition()));
+        }
         getClosures(group).stream().skip(closureCount).forEach(closure -> events.log(() -> describeClosure(closure)));
-        long timestamp = events.createTimestamp();
         history.scan(fromOffset, history.getEndOffset(), stored -> {
             var record = new DurableRecord(
                     timestamp, topology.getShard(stored.shardId()), stored.position(), stored.record());
@@ -105,6 +136,7 @@ public final class DurableState {
 
     void applyMetadataEntry(List<byte[]> commands) {
         coordinator.apply(commands);
+        events.log(() -> "durable: transfer " + coordinator.getLayoutStatus().transfer());
         for (Repair repair : getRepairs()) {
             events.log(() -> "durable: repair " + repair.id() + " is " + repair.state());
             Repair.Committed commit = repair.findCommit();
@@ -145,10 +177,36 @@ public final class DurableState {
 
     /** Returns the committed closures that {@code group} has saved, in epoch order. */
     public List<Closure> getClosures(int group) {
-        return groups.get(group).getClosuresBefore(Integer.MAX_VALUE);
+        return groups.get(group).getSavedClosures();
     }
 
     public List<StreamState> getStreams() {
         return groups.stream().flatMap(group -> group.getStreams().stream()).toList();
+    }
+
+    public History getHistory(int group) {
+        return groups.get(group).getHistory();
+    }
+
+    /** Returns the layout that the metadata group has committed. */
+    public Topology getTopology() {
+        return coordinator.getLayoutStatus().topology();
+    }
+
+    public boolean hasTransfer() {
+        return coordinator.getLayoutStatus().transfer() != null;
+    }
+
+    /** Returns the shard of {@code durable}, and the shards that were later split from a stream with that record. */
+    public List<ShardInfo> findInheritingShards(DurableRecord durable) {
+        Set<Integer> shardIds = new TreeSet<>(List.of(durable.shard().id()));
+        for (LayoutChange change : getTopology().getChanges()) {
+            if (change instanceof LayoutChange.SplitShard split
+                    && shardIds.contains(split.sourceShardId())
+                    && durable.position() <= firstEndPositions.getOrDefault(split.shardId(), 0L)) {
+                shardIds.add(split.shardId());
+            }
+        }
+        return shardIds.stream().map(getTopology()::getShard).toList();
     }
 }

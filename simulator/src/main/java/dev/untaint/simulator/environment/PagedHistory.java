@@ -22,6 +22,11 @@ public record PagedHistory(MemoryHistory history) implements HistoryWriter {
     }
 
     @Override
+    public void registerStream(int streamId, String service) {
+        history.registerStream(streamId, service);
+    }
+
+    @Override
     public void expire(long offset) {
         history.expire(offset);
     }

@@ -131,7 +131,7 @@ public final class FaultInjector {
     }
 
     private ReplicaSet<?> drawLog() {
-        int group = events.getRandom().nextInt(-1, cluster.getOptions().groupCount());
+        int group = events.getRandom().nextInt(-1, cluster.getStartedGroupCount());
         return group < 0 ? cluster.getMetadataLog() : cluster.getGroupLog(group);
     }
 

@@ -1,6 +1,7 @@
 package dev.untaint.simulator.fault;
 
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.CopyPage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.simulator.environment.Envelope;
@@ -36,6 +37,9 @@ public final class MilestoneDetector implements SimulatedNetwork.Filter {
 
     private static @Nullable List<Object> identifyMilestone(Message message) {
         return switch (message) {
+            case ControlMessage.GroupDirective directive
+            when directive.layout().isHandingOver() ->
+                List.of("handover", directive.layout().sequence());
             case ControlMessage.GroupDirective directive -> {
                 List<Object> milestone = new ArrayList<>();
                 milestone.add(directive.commit());
@@ -50,6 +54,12 @@ public final class MilestoneDetector implements SimulatedNetwork.Filter {
             when status.loadedEpoch() > 0 -> List.of("loaded", status.loadedEpoch());
             case StreamMessage.ShardDirective directive
             when directive.epoch() > 0 -> List.of("activating", directive.epoch());
+            case ControlMessage.CopyReply reply
+            when reply.page() instanceof CopyPage.Records page ->
+                List.of("copy", reply.transferId(), page.cursor().phase(), page.handover() != null);
+            case StreamMessage.KeysDrained drained -> List.of("drained", drained.sequence());
+            case StreamMessage.LayoutUpdate update ->
+                List.of("layout", update.changes().size());
             case StreamMessage.Lookup lookup -> List.of("lookup", lookup.epoch());
             default -> null;
         };

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.record.StreamRecord;
@@ -38,9 +39,11 @@ public final class ExactlyOnceInvariant implements Invariant {
     private static void checkActivations(RunRecord run, Consumer<String> report) {
         Map<Integer, Integer> epochs = new HashMap<>();
         run.forEachRecord(StreamRecord.Activation.class, (durable, activation) -> {
-            if (epochs.merge(durable.shard().id(), 1, Integer::sum) != activation.epoch()
-                    || durable.timestamp() < run.getDurableState().getCommitTimestamp(activation.epoch())) {
-                report.accept("an activation is repeated, skipped or precedes its commit: " + durable);
+            for (ShardInfo shard : run.getDurableState().findInheritingShards(durable)) {
+                if (epochs.merge(shard.id(), 1, Integer::sum) != activation.epoch()
+                        || durable.timestamp() < run.getDurableState().getCommitTimestamp(activation.epoch())) {
+                    report.accept("an activation is repeated, skipped or precedes its commit: " + durable);
+                }
             }
         });
     }

@@ -30,7 +30,7 @@ final class ExactnessInvariant implements Invariant {
         verdict.examples().forEach(report);
         checkStatuses(run, verdict, report);
         run.getDurableState().getRepairs().forEach(repair -> checkSelectorEnd(run, repair, report));
-        for (int group = 1; group < run.cluster().getOptions().groupCount(); group++) {
+        for (int group = 1; group < run.getDurableState().getTopology().getGroupCount(); group++) {
             if (!listMembers(run.getDurableState().getClosures(group))
                     .equals(listMembers(run.model().getClosures()))) {
                 report.accept("log groups 0 and " + group + " saved different closures");

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 public interface Invariant {
     List<Invariant> ALL = List.of(
             new DurabilityInvariant(),
+            new OwnershipInvariant(),
             new ExactnessInvariant(),
             new ExactlyOnceInvariant(),
             new AtomicVisibilityInvariant(),

@@ -1,5 +1,7 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
@@ -15,6 +17,7 @@ import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
@@ -36,7 +39,7 @@ final class OracleAdapter {
                         .toList(),
                 (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
                         ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
-        run.getDurableState().getRecords().forEach(durable -> addRecord(oracle, durable));
+        run.getDurableState().getRecords().forEach(durable -> addRecord(oracle, run.getDurableState(), durable));
         Verification verification = oracle.replay();
         run.forEachRecord(
                 StreamRecord.Compensated.class,
@@ -59,14 +62,22 @@ final class OracleAdapter {
         return verification.finish();
     }
 
-    private static void addRecord(Oracle oracle, DurableRecord durable) {
-        ShardId shard = new ShardId(durable.shard().service(), durable.shard().index());
+    private static ShardId convertShard(ShardInfo shard) {
+        return new ShardId(shard.service(), shard.index());
+    }
+
+    /** As in an export, the whole history of a key is on its present owner. */
+    private static void addRecord(Oracle oracle, DurableState durableState, DurableRecord durable) {
         if (durable.record() instanceof StreamRecord.Activation activation) {
-            oracle.addActivation(shard, durable.position(), activation.epoch());
+            for (ShardInfo shard : durableState.findInheritingShards(durable)) {
+                oracle.addActivation(convertShard(shard), durable.position(), activation.epoch());
+            }
         } else if (durable.record() instanceof StreamRecord.Step step) {
             RequestInfo request = step.request();
+            Topology topology = durableState.getTopology();
             oracle.addStep(new Step(
-                    shard,
+                    convertShard(topology.getShard(
+                            topology.followSplits(durable.shard().id(), step.key()))),
                     durable.position(),
                     step.key(),
                     request.id(),

@@ -89,11 +89,9 @@ public final class RandomWorkload {
     private void submitProgram(Program program) {
         ShardNode owner =
                 cluster.getOwner(program.target().service(), program.target().key());
-        int shardsPerService = cluster.getOptions().shardsPerService();
-        int sibling =
-                owner.getNodeId() - owner.getInfo().index() + events.getRandom().nextInt(shardsPerService);
-        ShardNode server =
-                events.drawBoolean(0.7) ? owner : cluster.getShardNodes().get(sibling);
+        List<ShardNode> siblings = cluster.getShardNodes(program.target().service());
+        ShardNode sibling = siblings.get(events.getRandom().nextInt(siblings.size()));
+        ShardNode server = events.drawBoolean(0.7) ? owner : sibling;
         String principal = events.drawBoolean(forgeryProbability) ? events.drawElement(FORGERS) : "user";
         clients.submit(events.drawElement(server.getInstances()), principal, program);
     }

@@ -1,0 +1,149 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.LayoutChange.SplitShard;
+import dev.untaint.core.cluster.LayoutState;
+import dev.untaint.core.cluster.LayoutState.Transfer;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the metadata group's replicated state that orders the layout changes, one at a time.
+ *
+ * <pre>
+ * idle -> copying <-> handing over -> idle, with the change
+ *            +-> idle                 (cancelled)
+ * </pre>
+ */
+final class LayoutDecisions {
+    private static final CommandResult ACCEPTED = new CommandResult.Accepted(0);
+
+    private final List<SplitShard> cancelledSplits;
+    private LayoutState state;
+    private Topology topology;
+
+    LayoutDecisions(Topology initial, LayoutSnapshot snapshot) {
+        state = snapshot.state();
+        cancelledSplits = new ArrayList<>(snapshot.cancelledSplits());
+        topology = initial.withChanges(state.changes());
+    }
+
+    LayoutSnapshot createSnapshot() {
+        return new LayoutSnapshot(state, List.copyOf(cancelledSplits));
+    }
+
+    LayoutState getState() {
+        return state;
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+
+    /** No handover starts while {@code applyingRepair}. */
+    CommandResult apply(MetadataCommand.LayoutCommand command, boolean applyingRepair) {
+        Transfer transfer = state.transfer();
+        return switch (command) {
+            case MetadataCommand.ChangeLayout(LayoutChange change) -> startTransfer(change);
+            case MetadataCommand.CancelLayoutChange _ -> cancelTransfer();
+            case MetadataCommand.SetHandover(long sequence, boolean handingOver) -> {
+                if (transfer != null && sequence == state.sequence() && !(handingOver && applyingRepair)) {
+                    int attemptCount = transfer.attemptCount() + (handingOver ? 1 : 0);
+                    setTransfer(new Transfer(
+                            transfer.id(), transfer.change(), transfer.sourceGroup(), attemptCount, handingOver));
+                }
+                yield ACCEPTED;
+            }
+            case MetadataCommand.FinishLayoutChange(long sequence) -> {
+                if (transfer != null && sequence == state.sequence()) {
+                    topology = topology.withNextChange(transfer.change());
+                    setTransfer(null);
+                }
+                yield ACCEPTED;
+            }
+        };
+    }
+
+    private CommandResult startTransfer(LayoutChange change) {
+        Transfer transfer = state.transfer();
+        if (isInEffect(change) || (transfer != null && transfer.change().equals(change))) {
+            return ACCEPTED;
+        }
+        String problem = transfer != null ? "another layout change is in progress" : findProblem(change);
+        if (!problem.isEmpty()) {
+            return new CommandResult.Conflict(problem);
+        }
+        int sourceGroup = switch (change) {
+            case LayoutChange.AddGroup _ -> NodeIds.METADATA_GROUP;
+            case LayoutChange.MoveStream move ->
+                topology.getShard(move.shardId()).group();
+            case SplitShard split -> topology.getShard(split.sourceShardId()).group();
+        };
+        setTransfer(new Transfer(state.sequence() + 1, change, sourceGroup, 0, false));
+        return ACCEPTED;
+    }
+
+    private boolean isInEffect(LayoutChange change) {
+        return switch (change) {
+            case LayoutChange.AddGroup(int group) -> group >= 0 && group < topology.getGroupCount();
+            case LayoutChange.MoveStream(int shardId, int group) -> {
+                ShardInfo shard = topology.findShard(shardId);
+                Transfer transfer = state.transfer();
+                boolean leaving = transfer != null
+                        && transfer.change() instanceof LayoutChange.MoveStream move
+                        && move.shardId() == shardId;
+                yield shard != null && shard.group() == group && !leaving;
+            }
+            case SplitShard split -> topology.findShard(split.shardId()) != null;
+        };
+    }
+
+    private String findProblem(LayoutChange change) {
+        int groupCount = topology.getGroupCount();
+        if (change instanceof LayoutChange.AddGroup(int group)) {
+            return group == groupCount ? "" : "the next log group must be " + groupCount + ", not " + group;
+        } else if (change.group() < 0 || change.group() >= groupCount) {
+            return "log group " + change.group() + " has not been added";
+        } else if (change instanceof LayoutChange.MoveStream move && topology.findShard(move.shardId()) == null) {
+            return "shard_id " + move.shardId() + " has not been added";
+        }
+        return change instanceof SplitShard split ? findSplitProblem(split) : "";
+    }
+
+    private String findSplitProblem(SplitShard split) {
+        if (topology.findShard(split.sourceShardId()) == null || !topology.isWithinRange(split)) {
+            return "shard_id " + split.sourceShardId() + " has no range of keys around hash " + split.firstHash();
+        }
+        // The new shard's store may hold what it fetched for the cancelled split, at the same positions.
+        boolean conflicts = cancelledSplits.stream()
+                .anyMatch(cancelled -> cancelled.shardId() == split.shardId()
+                        && (cancelled.sourceShardId() != split.sourceShardId()
+                                || cancelled.firstHash() != split.firstHash()));
+        return conflicts
+                ? "shard_id " + split.shardId() + " was used for a cancelled split of other keys; give the node a new"
+                        + " shard_id and an empty data directory"
+                : "";
+    }
+
+    private CommandResult cancelTransfer() {
+        Transfer transfer = state.transfer();
+        if (state.isHandingOver()) {
+            return new CommandResult.Conflict("the layout change is handing over, and cannot be cancelled now");
+        }
+        if (transfer != null) {
+            if (transfer.change() instanceof SplitShard split && !cancelledSplits.contains(split)) {
+                cancelledSplits.add(split);
+            }
+            setTransfer(null);
+        }
+        return ACCEPTED;
+    }
+
+    private void setTransfer(@Nullable Transfer transfer) {
+        state = new LayoutState(state.sequence() + 1, topology.getChanges(), transfer);
+    }
+}

@@ -1,0 +1,353 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.LayoutState;
+import dev.untaint.core.cluster.LayoutState.Transfer;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.group.GroupLayoutSnapshot.IncomingCopy;
+import dev.untaint.core.group.GroupLayoutSnapshot.Seal;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.HistoryWriter;
+import dev.untaint.core.history.OwnedHistory;
+import dev.untaint.core.history.StoredStream;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.CopyCursor;
+import dev.untaint.core.message.CopyPage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a log group's replicated state that says which streams it holds, with its side of the transfer in
+ * progress. It changes only by commands, deterministically, on the owner thread, so any replica can resume a transfer.
+ *
+ * <p>The source gives up a stream or a range of keys at {@link GroupCommand.SealCopy}, and the target takes it with the
+ * page that carries that seal. So no key ever has two owners.
+ */
+final class GroupLayout {
+    private final int group;
+    private final GroupState state;
+    private final HistoryWriter history;
+    private final Map<Integer, StoredStream> streams = new TreeMap<>();
+    private long initialDigest;
+    private LayoutState followed;
+    private CopiedRanges ranges;
+    private int copyCount;
+    private long abortedSequence;
+    private @Nullable Seal seal;
+    private @Nullable IncomingCopy incoming;
+
+    /** Any thread may read it. */
+    private volatile Topology topology;
+
+    private @Nullable History ownedHistory;
+
+    GroupLayout(int group, Topology initial, GroupLayoutSnapshot snapshot, GroupState state, HistoryWriter history) {
+        this.group = group;
+        this.state = state;
+        this.history = history;
+        initialDigest = snapshot.initialDigest();
+        followed = snapshot.followed();
+        topology = initial.withChanges(snapshot.changes());
+        ranges = snapshot.ranges();
+        copyCount = snapshot.copyCount();
+        abortedSequence = snapshot.abortedSequence();
+        seal = snapshot.seal();
+        incoming = snapshot.incoming();
+        for (StoredStream stream : snapshot.streams()) {
+            streams.put(stream.shardId(), stream);
+            history.registerStream(
+                    stream.streamId(), topology.getShard(stream.shardId()).service());
+        }
+        registerIncomingStream();
+    }
+
+    GroupLayoutSnapshot createSnapshot() {
+        return new GroupLayoutSnapshot(
+                initialDigest,
+                followed,
+                topology.getChanges(),
+                List.copyOf(streams.values()),
+                ranges,
+                copyCount,
+                abortedSequence,
+                seal,
+                incoming);
+    }
+
+    /** Returns the shard whose stream {@code change} copies, or -1. */
+    static int getSourceShardId(LayoutChange change) {
+        return switch (change) {
+            case LayoutChange.AddGroup _ -> -1;
+            case LayoutChange.MoveStream move -> move.shardId();
+            case LayoutChange.SplitShard split -> split.sourceShardId();
+        };
+    }
+
+    /** Returns the shard that gets the copy, or -1. */
+    static int getTargetShardId(LayoutChange change) {
+        return change instanceof LayoutChange.SplitShard split ? split.shardId() : getSourceShardId(change);
+    }
+
+    void apply(GroupCommand.LayoutCommand command) {
+        switch (command) {
+            case GroupCommand.FollowLayout(LayoutState next) -> followLayout(next);
+            case GroupCommand.AbortHandover(long sequence) -> {
+                if (isUndecided(sequence)) {
+                    abortedSequence = sequence;
+                }
+            }
+            case GroupCommand.SealCopy(long sequence, long writerEpoch) -> {
+                if (isUndecided(sequence)) {
+                    sealCopy(getTransfer().change(), writerEpoch);
+                }
+            }
+            case GroupCommand.AddCopy(ControlMessage.CopyReply reply) -> {
+                if (incoming != null && isNextPage(reply)) {
+                    addPage(incoming, reply);
+                }
+            }
+        }
+    }
+
+    private void followLayout(LayoutState next) {
+        if (next.sequence() <= followed.sequence()) {
+            return;
+        }
+        Transfer previous = followed.transfer();
+        Transfer transfer = next.transfer();
+        followed = next;
+        if (next.changes().size() > topology.getVersion()) {
+            setTopology(topology.withChanges(next.changes()));
+        }
+        if (previous == null || transfer == null || previous.id() != transfer.id()) {
+            seal = null;
+            incoming = null;
+            if (transfer != null && transfer.change().group() == group) {
+                startCopy(0, CopyCursor.START);
+            }
+        }
+    }
+
+    private void startCopy(long pageCount, CopyCursor cursor) {
+        incoming = new IncomingCopy(
+                NodeIds.MAX_SHARDS + copyCount++, history.getEndOffset(), pageCount, 0, 0, cursor, List.of());
+        registerIncomingStream();
+    }
+
+    private void registerIncomingStream() {
+        ShardInfo source = incoming == null
+                ? null
+                : topology.findShard(getSourceShardId(getTransfer().change()));
+        if (incoming != null && source != null) {
+            history.registerStream(incoming.streamId(), source.service());
+        }
+    }
+
+    private void sealCopy(LayoutChange change, long writerEpoch) {
+        int shardId = getSourceShardId(change);
+        StoredStream stored = shardId < 0 ? null : getStoredStream(shardId);
+        byte[] streamState = new byte[0];
+        if (stored != null) {
+            StreamState stream = state.getStream(shardId);
+            boolean split = change instanceof LayoutChange.SplitShard;
+            if (split && stream.writerEpoch() != writerEpoch) {
+                return; // The new owner has not drained the keys.
+            }
+            streams.put(shardId, split ? stored.withSplitPosition(stream.endPosition()) : stored);
+            streamState = StreamState.CODEC.encode(stream);
+        }
+        seal = new Seal(history.getEndOffset(), new CopyPage.Handover(state.getCommitsAfter(0), streamState, stored));
+        setTopology(topology.withNextChange(change));
+    }
+
+    private void addPage(IncomingCopy copy, ControlMessage.CopyReply reply) {
+        switch (reply.page()) {
+            case CopyPage.Restart(CopyCursor cursor) -> startCopy(copy.pageCount() + 1, cursor);
+            case CopyPage.ClosurePart(Closure part, boolean last) -> {
+                List<MemberBatch> members = Stream.concat(copy.members().stream(), part.batches().stream())
+                        .toList();
+                if (last) {
+                    state.addClosure(part.withContent(members, 0, 0));
+                }
+                advanceCopy(copy, 0, copy.lastPosition(), copy.cursor(), last ? List.of() : members);
+            }
+            case CopyPage.Records page -> {
+                long byteCount = 0;
+                long lastPosition = copy.lastPosition();
+                for (int index = 0; index < page.positions().length; index++) {
+                    lastPosition = page.positions()[index];
+                    byteCount += page.records().get(index).length;
+                    appendRecord(copy, lastPosition, page.records().get(index), reply.timeMillis());
+                }
+                IncomingCopy next = advanceCopy(copy, byteCount, lastPosition, page.cursor(), List.of());
+                if (page.handover() != null) {
+                    completeCopy(next, page.handover(), reply.timeMillis());
+                }
+            }
+        }
+    }
+
+    private IncomingCopy advanceCopy(
+            IncomingCopy copy, long byteCount, long lastPosition, CopyCursor cursor, List<MemberBatch> members) {
+        incoming = new IncomingCopy(
+                copy.streamId(),
+                copy.firstOffset(),
+                copy.pageCount() + 1,
+                copy.copiedBytes() + byteCount,
+                lastPosition,
+                cursor,
+                members);
+        return incoming;
+    }
+
+    private void appendRecord(IncomingCopy copy, long position, byte[] record, long timeMillis) {
+        ByteWriter frame = new ByteWriter(record.length + Long.BYTES);
+        frame.writeBytes(record);
+        history.append(copy.streamId(), position, frame.toByteArray(), timeMillis);
+    }
+
+    private void completeCopy(IncomingCopy copy, CopyPage.Handover handover, long timeMillis) {
+        LayoutChange change = getTransfer().change();
+        StoredStream source = handover.stored();
+        if (source == null) {
+            state.setCommits(handover.commits());
+        } else {
+            StreamState stream = StreamState.CODEC.decode(handover.streamState());
+            if (copy.lastPosition() < stream.endPosition()) {
+                // A fetch ends at the last record, which must therefore have the stream's end position.
+                byte[] empty = StreamRecord.CODEC.encode(new StreamRecord.BaseEntries(List.of(), List.of()));
+                appendRecord(copy, stream.endPosition(), empty, timeMillis);
+            }
+            int shardId = getTargetShardId(change);
+            boolean moved = shardId == source.shardId();
+            state.putStream(moved ? stream : stream.createSplitStream(shardId, handover.commits()));
+            streams.put(
+                    shardId,
+                    new StoredStream(
+                            shardId,
+                            copy.streamId(),
+                            getTransfer().id(),
+                            copy.cursor().basePosition(),
+                            Math.max(
+                                    source.firstVisiblePosition(), copy.cursor().firstRetainedPosition()),
+                            moved ? source.splitPosition() : 0));
+            ranges = ranges.withRange(
+                    new CopiedRanges.Range(state.getEpoch(), copy.firstOffset(), history.getEndOffset()));
+        }
+        incoming = null;
+        setTopology(topology.withChanges(followed.changes()).withNextChange(change));
+    }
+
+    private void setTopology(Topology next) {
+        topology = next;
+        ownedHistory = null;
+    }
+
+    /** Records the digest of a shard that opens its stream. */
+    void pinInitialDigest(long digest) {
+        initialDigest = digest;
+    }
+
+    void removeExpiredRanges(long expiredOffset) {
+        ranges = ranges.withoutExpired(expiredOffset);
+    }
+
+    /** Returns the digest that a shard's initial layout must have. */
+    long getInitialDigest() {
+        return initialDigest != 0 ? initialDigest : topology.getInitialDigest();
+    }
+
+    boolean holdsStream(int shardId) {
+        ShardInfo shard = topology.findShard(shardId);
+        return shard != null
+                && shard.group() == group
+                && (incoming == null || getTargetShardId(getTransfer().change()) != shardId);
+    }
+
+    /** Returns whether this group is the source of the handover of {@code sequence}, and has yet to decide it. */
+    boolean isUndecided(long sequence) {
+        return sequence == followed.sequence()
+                && followed.isHandingOver()
+                && getTransfer().sourceGroup() == group
+                && seal == null
+                && abortedSequence != sequence;
+    }
+
+    boolean isAborted() {
+        return followed.isHandingOver() && abortedSequence == followed.sequence();
+    }
+
+    boolean isNextPage(ControlMessage.CopyReply reply) {
+        return incoming != null
+                && reply.transferId() == getTransfer().id()
+                && reply.pageIndex() == incoming.pageCount();
+    }
+
+    /** Returns whether nothing may expire, because a copy reads or extends the history. */
+    boolean isPinningHistory() {
+        Transfer transfer = followed.transfer();
+        return transfer != null
+                && (transfer.sourceGroup() == group || transfer.change().group() == group);
+    }
+
+    /** Returns the keys that {@code shardId} must drain, or null. */
+    StreamMessage.@Nullable KeyDrain findDrain(int shardId) {
+        return isUndecided(followed.sequence())
+                        && getTransfer().change() instanceof LayoutChange.SplitShard split
+                        && split.sourceShardId() == shardId
+                ? new StreamMessage.KeyDrain(followed.sequence(), split.firstHash())
+                : null;
+    }
+
+    History getOwnedHistory() {
+        if (ownedHistory == null) {
+            ownedHistory = new OwnedHistory(history, topology, streams.values(), this::holdsStream);
+        }
+        return ownedHistory;
+    }
+
+    StoredStream getStoredStream(int shardId) {
+        StoredStream stream = streams.get(shardId);
+        return stream != null ? stream : StoredStream.createOriginal(shardId);
+    }
+
+    int getStreamId(int shardId) {
+        return streams.isEmpty() ? shardId : getStoredStream(shardId).streamId();
+    }
+
+    /** Requires a transfer. */
+    Transfer getTransfer() {
+        return Objects.requireNonNull(followed.transfer());
+    }
+
+    LayoutState getFollowed() {
+        return followed;
+    }
+
+    Topology getTopology() {
+        return topology;
+    }
+
+    CopiedRanges getRanges() {
+        return ranges;
+    }
+
+    @Nullable Seal getSeal() {
+        return seal;
+    }
+
+    @Nullable IncomingCopy getIncoming() {
+        return incoming;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.untaint.core.history;
+
+import dev.untaint.core.record.QueryReads;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.store.StoreLayout;
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the parts of a stream that concern some of its keys. Thread-safe if {@code isSelected} is. */
+public record KeyFilter(Predicate<String> isSelected) {
+    /** Returns {@code record} without the steps, compensations and reads of other keys, or null if nothing is left. */
+    public @Nullable StreamRecord filterRecord(StreamRecord record) {
+        return switch (record) {
+            case StreamRecord.Step step -> isSelected.test(step.key()) ? step : null;
+            case StreamRecord.Compensated compensated -> isSelected.test(compensated.key()) ? compensated : null;
+            case StreamRecord.QueryBatch batch ->
+                new StreamRecord.QueryBatch(
+                        QueryReads.encode(QueryReads.decode(batch.compressedReads()).stream()
+                                .filter(read -> isSelected.test(read.key()))
+                                .toList()),
+                        batch.lostCount());
+            default -> record;
+        };
+    }
+
+    /** Returns what the stream of a new shard with the selected keys has in place of {@code record}, or null. */
+    public @Nullable StreamRecord convertForNewShard(StreamRecord record) {
+        return switch (record) {
+            // The source keeps its lines in the reports of earlier repairs.
+            case StreamRecord.EffectResolved resolved -> new StreamRecord.EffectExecuted(resolved.effectId());
+            case StreamRecord.RepairFinished finished -> new StreamRecord.RepairFinished(finished.epoch(), new long[0]);
+            case StreamRecord.BaseEntries entries -> filterEntries(entries);
+            default -> filterRecord(record);
+        };
+    }
+
+    private StreamRecord filterEntries(StreamRecord.BaseEntries entries) {
+        var selected = new StreamRecord.BaseEntries(new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < entries.keys().size(); index++) {
+            String key = StoreLayout.findKey(
+                    entries.keys().get(index), entries.values().get(index));
+            if (key == null || isSelected.test(key)) {
+                selected.keys().add(entries.keys().get(index));
+                selected.values().add(entries.values().get(index));
+            }
+        }
+        return selected;
+    }
+}

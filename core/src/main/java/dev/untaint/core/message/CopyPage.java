@@ -1,0 +1,43 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.history.StoredStream;
+import dev.untaint.core.repair.Closure;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A part of what a log group needs to join the cluster or to take over a stream. */
+public sealed interface CopyPage {
+    /** The next batches of the oldest closure that the target lacks. Its offsets mean nothing there. */
+    @Tag(0)
+    record ClosurePart(Closure closure, boolean last) implements CopyPage {}
+
+    /**
+     * Records of the stream, each in the record codec.
+     *
+     * @param caughtUp the source had no further record
+     * @param handover present on the last page
+     */
+    @Tag(1)
+    record Records(
+            long[] positions,
+            List<byte[]> records,
+            CopyCursor cursor,
+            boolean caughtUp,
+            @Nullable Handover handover) implements CopyPage {}
+
+    /** The records so far are void, because the source's base state has changed or needs larger pages. */
+    @Tag(2)
+    record Restart(CopyCursor cursor) implements CopyPage {}
+
+    /**
+     * The state of the source when it sealed the copy.
+     *
+     * @param streamState the encoded state of the source's stream; empty if a group joins
+     * @param stored how the source stores that stream
+     */
+    record Handover(
+            List<StreamMessage.Commit> commits,
+            byte[] streamState,
+            @Nullable StoredStream stored) {}
+}
