@@ -2,6 +2,7 @@ package dev.untaint.core.cluster;
 
 import dev.untaint.core.message.ControlMessage;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.IntSupplier;
  */
 public final class ClusterClock {
     private static final long BROADCAST_MILLIS = 250;
+    private static final long AGREEMENT_MILLIS = 1_000;
 
     private final Environment environment;
     private final IntSupplier groupCount;
@@ -50,6 +52,25 @@ public final class ClusterClock {
             return environment.clock().getWallMillis();
         }
         return knownCount == sources.length ? sum - earliest - latest : earliest;
+    }
+
+    /**
+     * Returns the latest time on which two sources agree, or nothing if no two do. A selector must end at this time: just
+     * after a restart {@link #getMillis} can follow a single clock that is behind, and would hide recent forgeries.
+     */
+    public OptionalLong findAgreedMillis() {
+        long now = environment.clock().getMonotonicMillis();
+        long[] times = Arrays.stream(sources)
+                .filter(RemoteClock::isKnown)
+                .mapToLong(source -> source.getMillis(now))
+                .sorted()
+                .toArray();
+        for (int index = times.length - 1; index > 0; index--) {
+            if (times[index] - times[index - 1] <= AGREEMENT_MILLIS) {
+                return OptionalLong.of(times[index]);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     private void broadcastTime() {

@@ -29,6 +29,14 @@ final class LocalReplicas {
                 result -> result.complete(replicas.getContext().clusterClock().getMillis()));
     }
 
+    /** Returns the time at which a selector ends, or throws 503 while the metadata nodes' clocks do not confirm it. */
+    long getAgreedTimeMillis() {
+        return call(result -> result.complete(replicas.getContext()
+                .clusterClock()
+                .findAgreedMillis()
+                .orElseThrow(() -> ApiException.createUnavailable("no two clocks of the metadata nodes agree"))));
+    }
+
     /** Reads the coordinator, or throws 503 if this node does not lead the metadata group. */
     <T> T readCoordinator(Function<Coordinator, T> read) {
         return call(result -> result.complete(read.apply(getLeadingCoordinator())));

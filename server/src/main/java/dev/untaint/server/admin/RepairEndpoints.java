@@ -71,7 +71,7 @@ final class RepairEndpoints {
             throw ApiException.createInvalid(
                     "idempotency_key exceeds the limit of " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
         }
-        long nowMillis = local.getClusterTimeMillis();
+        long nowMillis = local.getAgreedTimeMillis();
         long digest =
                 UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
         long id = local.submit(new MetadataCommand.Create(

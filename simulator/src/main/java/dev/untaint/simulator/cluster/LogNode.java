@@ -12,6 +12,7 @@ import dev.untaint.simulator.environment.SimulatedNetwork;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import dev.untaint.simulator.environment.SimulatedStore;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A log node: a replica of its log group and, in group 0, of the metadata group. */
@@ -65,8 +66,8 @@ public final class LogNode implements Node {
         return Objects.requireNonNull(instance.metadata()).getStateMachine();
     }
 
-    public long getClusterTimeMillis() {
-        return instance.context().clusterClock().getMillis();
+    public OptionalLong findAgreedTimeMillis() {
+ return instance.context().clusterClock().findAgreedMillis();
     }
 
     @Override

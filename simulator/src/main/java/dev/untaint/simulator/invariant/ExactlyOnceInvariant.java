@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 public final class ExactlyOnceInvariant implements Invariant {
     public static final String PROMISE = "P3";
 
-    /** Progress that no status shows, such as a feed's, can postpone {@code blocked}, so this is twice the promise. */
+    /** Progress that no poll shows, such as a new round, can postpone {@code blocked}, so this is twice the promise. */
     private static final long MAX_UNCHANGED_MILLIS = 2 * RepairStatus.BLOCKED_MILLIS;
 
     @Override
@@ -82,7 +82,7 @@ public final class ExactlyOnceInvariant implements Invariant {
             Administrator.Poll first = firstEqualPolls.merge(
                     poll.process(),
                     poll,
-                    (old, next) -> old.statuses().equals(next.statuses()) && old.fetchCount() == next.fetchCount()
+                    (old, next) -> old.statuses().equals(next.statuses()) && old.shardProgress() == next.shardProgress()
                             ? old
                             : next);
             for (RepairStatus status : poll.statuses()) {

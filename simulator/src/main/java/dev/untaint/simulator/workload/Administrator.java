@@ -11,6 +11,7 @@ import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,14 +32,14 @@ public final class Administrator {
      * One look at a node of the metadata group.
      *
      * @param statuses empty if the node did not lead or run
-     * @param fetchCount the pages that recovering shards have asked for, which is progress that no status shows
+     * @param shardProgress increases when a shard recovers or takes its feed, which no status shows
      */
-    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses, int fetchCount) {}
+    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses, int shardProgress) {}
 
     private final Cluster cluster;
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
-    private final Set<Long> fetchIds = new HashSet<>();
+    private final Set<List<?>> shardStates = new HashSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
     private int pendingCount;
@@ -47,9 +48,9 @@ public final class Administrator {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         cluster.getNetwork().addFilter(envelope -> {
-            if (envelope.message() instanceof StreamMessage.Fetch fetch) {
-                fetchIds.add(fetch.fetchId());
-            }
+            if (envelope.message() instanceof StreamMessage.ShardStatus status) {
+ shardStates.add(Arrays.asList(envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
+ }
             return envelope;
         });
         events.schedule(POLL_MICROS, this::pollStatuses);
@@ -102,7 +103,7 @@ public final class Administrator {
                     isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
             statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair "
                     + status.repair().id() + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
-            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses, fetchIds.size()));
+            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses, shardStates.size()));
         }
     }
 
@@ -124,11 +125,11 @@ public final class Administrator {
             }
             events.schedule(RETRY_MICROS, this);
             List<LogNode> leaders = cluster.getMetadataNodes().stream()
-                    .filter(Administrator::isLeading)
+                    .filter(node -> isLeading(node) && node.findAgreedTimeMillis().isPresent())
                     .toList();
             if (!leaders.isEmpty()) {
                 LogNode leader = events.drawElement(leaders);
-                MetadataCommand command = createCommand.apply(leader.getClusterTimeMillis());
+                MetadataCommand command = createCommand.apply(leader.findAgreedTimeMillis().orElseThrow());
                 events.log(() -> "administrator submits " + command + " to " + leader.getNodeId());
                 leader.getCoordinator().submit(command, this::complete);
             }
