@@ -48,10 +48,20 @@ class RegressionScheduleTest {
         scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
         var grant = (StreamMessage.StreamOpened) opened.waitForMessage().message();
         opened.discard();
-        scenario.getShard(A).getNewestInstance().store().corrupt(); // The first session ends as soon as it starts.
-        scenario.getCluster().getNetwork().inject(opened.waitForMessage().withMessage(new StreamMessage.StreamOpened(
-                grant.term(), grant.processId(), grant.openSequence(), grant.writerEpoch(), grant.endPosition(),
-                grant.clusterTimeMillis() + 3_000, grant.clusterTimeMillis())));
+        // The previous owner's ids reach 3 s into the future, and the first session ends as soon as it starts.
+        scenario.getShard(A).getNewestInstance().store().corrupt();
+        scenario.getCluster()
+                .getNetwork()
+                .inject(opened.waitForMessage()
+                        .withMessage(new StreamMessage.StreamOpened(
+                                grant.term(),
+                                grant.processId(),
+                                grant.openSequence(),
+                                grant.writerEpoch(),
+                                grant.endPosition(),
+                                grant.clusterTimeMillis() + 3_000,
+                                grant.clusterTimeMillis())));
+        scenario.waitUntilServing(A);
 
         scenario.runCommand(FORGER, A, set(110));
         scenario.startRepair();

@@ -67,7 +67,7 @@ public final class LogNode implements Node {
     }
 
     public OptionalLong findAgreedTimeMillis() {
- return instance.context().clusterClock().findAgreedMillis();
+        return instance.context().clusterClock().findAgreedMillis();
     }
 
     @Override

@@ -49,8 +49,9 @@ public final class Administrator {
         this.events = cluster.getEvents();
         cluster.getNetwork().addFilter(envelope -> {
             if (envelope.message() instanceof StreamMessage.ShardStatus status) {
- shardStates.add(Arrays.asList(envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
- }
+                shardStates.add(Arrays.asList(
+                        envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
+            }
             return envelope;
         });
         events.schedule(POLL_MICROS, this::pollStatuses);
@@ -125,11 +126,13 @@ public final class Administrator {
             }
             events.schedule(RETRY_MICROS, this);
             List<LogNode> leaders = cluster.getMetadataNodes().stream()
-                    .filter(node -> isLeading(node) && node.findAgreedTimeMillis().isPresent())
+                    .filter(node ->
+                            isLeading(node) && node.findAgreedTimeMillis().isPresent())
                     .toList();
             if (!leaders.isEmpty()) {
                 LogNode leader = events.drawElement(leaders);
-                MetadataCommand command = createCommand.apply(leader.findAgreedTimeMillis().orElseThrow());
+                MetadataCommand command =
+                        createCommand.apply(leader.findAgreedTimeMillis().orElseThrow());
                 events.log(() -> "administrator submits " + command + " to " + leader.getNodeId());
                 leader.getCoordinator().submit(command, this::complete);
             }

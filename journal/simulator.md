@@ -1,0 +1,62 @@
+# The simulator
+
+**Problem.** The repair protocol's bugs need two or three faults within a few milliseconds of a phase change. Tests on
+real processes meet such a schedule rarely, and cannot replay it.
+
+## Decisions
+
+| decision | alternative | reason |
+|---|---|---|
+| Model the contract of the replicated log | Run a consensus protocol | Production uses Ratis, which cannot run on simulated time. A second Raft would only test itself. |
+| Record everything, and check after convergence | Check after each event | Closures are known only after their commits. Logical timestamps keep the order. |
+| Truth is an extra follower that applies each entry as it commits | Ask a live replica | It gives the exact instant of durability, and survives expiry. |
+| Faults and requests follow the first message of each phase | Uniform times only | A fence lasts about 10 ms of a 10 s run. |
+| Each seed uses a random subset of fault kinds and op kinds | Always all | A frequent kind cannot then mask a rare one. Not measured separately. |
+
+## Bugs found
+
+| bug | rate | fix |
+|---|---|---|
+| A stalled log applied the prepare of an aborted run just before that of the next run. The group then built a tracer from a closure whose members were not yet attached, and sent an empty feed. The repair was `done`, with forged values left. | 1 of the first 10,000 seeds | A live run always supplies its own tracer. |
+| A shard that reopened its stream twice in a row forgot to wait for the clock. Its ids were up to 3.4 s in the future, so a selector that ended now missed them. | 2 of 20,000 | The wait follows the id generator, not the last grant. |
+| A coordinator that had just restarted, and had heard only of a clock that was behind, ended the selector at that clock's time. | 4 of 200,000 | A selector ends at a time on which two clocks agree. Until then the API answers 503. |
+| With 1,800 shards and one failure per second, no repair committed in 40 s. Each staging round waited for a fresh lease to end, none counted as short, and an abort reset the count. | the first such run | Staging is bounded by time, across aborts. |
+
+The first three are scripted in `RegressionScheduleTest`. The oracle could not see the second and third, because it
+compares the times in ids. They appeared only with a check against simulated time.
+
+Seen and left: a child request whose first step always exceeds the timeout is redelivered for ever. Dropping it would let
+a long pause lose a child request. With clocks that drift by 5%, an id can be up to about 0.3 s ahead of the selector's
+end; the check allows 1 s at that drift, and 5 ms without.
+
+## False alarms
+
+- A delayed call arrived after the final reads. Convergence now includes calls in transit.
+- Twice a status stayed the same for 10 s without `blocked`, while shards were in fact recovering or taking their feeds.
+  The check now counts what shards report on the wire as progress.
+- Three were the oracle's; see `oracle.md`.
+
+## How sensitive it is
+
+Each line removes one safeguard from a copy of `core`, and runs seeds 0 to 1,999.
+
+| safeguard removed | failing seeds |
+|---|---|
+| a query waits for the key's last write | 1,702 |
+| a write waits for its callees' confirmations | 1,353 |
+| the fence waits for the shard's position to be durable | 370 |
+| a round waits for members in transit | 58 |
+| a shard ignores an old directive | 19 |
+| ids skip past the selector's end at activation | 19 |
+| queries are flagged | 17 |
+| the watermark rejects an old delivery | 9 |
+| the lease's margin (2.5 s in place of 3.4 s) | 6 |
+| a closed stream counts as fenced only after its lease | 5 |
+| every query is flagged after a feed restarts | **0** |
+| a group that lacks the epoch answers no lookup | **0** |
+| a lookup also applies the selector | **0** |
+| the fix of the stale prepare | **0** (1 with an earlier workload) |
+
+The check of a closed stream's lease first failed 2 seeds, and then none after a change of the workload. It took a fault
+that drops directives but not appends, and requests aimed at the faulty shard. The four zeros are rare schedules that
+2,000 seeds do not reach, so run a long range before a release.
