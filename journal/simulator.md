@@ -58,5 +58,5 @@ Each line removes one safeguard from a copy of `core`, and runs seeds 0 to 1,999
 | the fix of the stale prepare | **0** (1 with an earlier workload) |
 
 The check of a closed stream's lease first failed 2 seeds, and then none after a change of the workload. It took a fault
-that drops directives but not appends, and requests aimed at the faulty shard. The four zeros are rare schedules that
-2,000 seeds do not reach, so run a long range before a release.
+that drops directives but not appends, and requests aimed at the faulty shard. 2,000 seeds reach no schedule that needs
+the four safeguards with a zero, so run a long range before a release.

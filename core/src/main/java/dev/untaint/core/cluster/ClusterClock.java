@@ -55,8 +55,8 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns the latest time on which two sources agree, or nothing if no two do. A selector must end at this time: just
-     * after a restart {@link #getMillis} can follow a single clock that is behind, and would hide recent forgeries.
+     * Returns the latest time on which two sources agree, or nothing if no two do. A selector must end at this time.
+     * Just after a restart, {@link #getMillis} can follow one clock that is behind, which would hide recent forgeries.
      */
     public OptionalLong findAgreedMillis() {
         long now = environment.clock().getMonotonicMillis();
