@@ -29,6 +29,9 @@ Seen and left: a child request whose first step always exceeds the timeout is re
 a long pause lose a child request. With clocks that drift by 5%, an id can be up to about 0.3 s ahead of the selector's
 end; the check allows 1 s at that drift, and 5 ms without.
 
+Before the third fix, seeds 0 to 199,999 took 3 min 15 s on 16 threads (13 ms of CPU per seed), and committed 341,015
+repairs. Five failed: four with that bug, and one false alarm.
+
 ## False alarms
 
 - A delayed call arrived after the final reads. Convergence now includes calls in transit.
