@@ -1,0 +1,61 @@
+# Backpressure
+
+At three times its capacity a cluster must refuse quickly and keep 80% of its goodput. Yet a 250 ms fence or a 2 s log
+failover at normal load also piles up requests, and those must not be refused.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A fixed limit on requests in progress | Not enough. One that absorbs a 2 s stall queues requests for seconds under overload. It remains as the hard bound of 10,000. |
+| Shedding by queue delay at the shard | Not built. The queue is in sockets, and often on another shard than the one that can refuse. |
+| A limit that follows latency at all times | Not built. It would shrink after each fence or failover, just when the backlog needs room. |
+| **No limit until completions are slow for 400 ms while the number in progress grows** | Built, per handler. During a stall nothing completes, and after it the number falls. |
+
+Slow means that a quarter of the completions took over 200 ms, or over three times the handler's best mean, without sleeps
+and fences. Latency does not show a growing outbox or a full disk. Those refuse commands at once, and a flag in replies
+halves the limit at the root.
+
+## Measurements
+
+Three `script` shards and one log group on a 32-core machine that other work kept at a load average of 30 to 150, so
+compare within a row only. Requests have ten calls, 20% are commands, and all enter at one shard, which is also the
+bottleneck. Capacity is the closed-loop rate with 256 clients just before. Goodput counts responses within 1 s. The
+open-loop generator opens a connection whenever none is idle. One run each.
+
+| version | capacity/s | goodput/s at 3 times that | what else |
+|---|---|---|---|
+| first | 3,370 | 500-2,750, mean 1,760 | 11,000 requests waited up to 27 s, and refusals went on after the overload |
+| minimum limit 64 instead of 16, lowered only while it refuses | 3,400 | 2,200-3,100 | 9,000 requests still waited |
+| accept many connections per turn | 3,200 | 0-180 for 6 s, then 2,390-2,850 | no request stuck |
+| detection by time, and a late window counts as slow | 3,280 | 1,480 and 2,270 for 2 s each, then 2,480-3,280, mean 2,860 (87%) | 429 in 15 ms (p50) and 41 ms (p99); none 2 s after the overload |
+
+Over all 24 s of the last run, with the onset, goodput was 82% of capacity. Killing the log leader at 1,500 requests/s
+refused and failed nothing, with a p99 of 0.8 s in that second. In another overload run, the live heap of the ingress
+shard was 152 and 148 MB, 10 s apart, against 128 MB before it.
+
+## Wrong guesses
+
+- The stuck requests looked like the limiter's fault. They were in the kernel's accept queue: Netty's epoll listener took
+  about one connection per turn of the loop. Raising `maxMessagesPerRead` changed nothing, until `respectMaybeMoreData`
+  was turned off too.
+- That fix exposed the next fault. Detection counted five windows of 100 ms, but a saturated loop stretches them to a
+  second each, and completes nothing in them. The unit test's queue model had no such loop, and passed throughout.
+- Resident memory grew from 0.35 to 1.4 GB under overload, which looked like a leak. It is garbage: with `-Xms32m` the
+  serial collector kept a young generation of about 9 MB, and promoted almost everything.
+
+## Pacing the sweep
+
+The sweep reads the store on background threads, applies 256 fields per event, and pauses while the log or the store
+lags. One shard compensated 500,000 fields of 250,000 keys under 1,000 live requests/s, at a load average of about 30.
+One run each, except where two figures are given:
+
+| version | staging, s | sweep, s | collector pauses in 11 s | live requests refused |
+|---|---|---|---|---|
+| feed decoded into objects, 512 fields per event | 1.2, 1.8 (profiled) | 3.6, 4.8 (profiled) | 3.0 s (profiled) | 304, 1,474 |
+| feed kept encoded, 256 fields per event | 0.5, 0.7 | 4.8, 5.6 | 2.6 s, 2.7 s | 75, 396 |
+| the same with a young generation of 128 MB | 0.5 | 3.8 | 1.5 s | 101 |
+
+The goal of 2 s is missed, and live latency rose from 5 ms to 40-480 ms (p50) meanwhile. In the profile the largest part is
+the store's point reads, then sorting and writing the batches. Each swept key also enters the cache as a dozen objects.
+Not tried: reading the store during staging, a multi-get, and keeping swept keys out of the cache.
