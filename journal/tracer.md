@@ -1,0 +1,83 @@
+# The tracer
+
+## Problem
+
+A repair of 2 million requests leaves about 3 s for tracing. Members arrive late and out of order: from other groups,
+and because a request that joins at its last step also loses its first. So a field is folded many times, and some fields
+have millions of records. A fold from the start for each batch of members is quadratic.
+
+## Design
+
+- Fields are rows of primitive tables, in 32 partitions by key. A phase runs the partitions in parallel and shares nothing.
+- A field with few records is read again for each fold. After 40 reads, its events stay in memory as a **timeline** of blocks.
+- Each block keeps its state at entry and exit. A late member refolds one block. A later block is skipped if its entry
+  is unchanged, and else shifted by its **summary**: the sum of its surviving adds, and the range of entry values for
+  which no `at_least` changes. A block with a surviving `get` is refolded, but that adds a member, which pays for it.
+- A **horizon** moves through the offsets, and readers join only up to it. Each phase adds about an eighth of the closure,
+  so small closures are traced in time order and large ones in parallel batches. Groups do not share a horizon.
+- A key remembers the ranges in which every `get_all` is removed, so 100,000 dirty fields do not each visit every reader.
+
+## Measurements
+
+`TracerBenchmark DIRECTORY 2 10000000 6000 8 16 8 4 2 1`, in `dev.untaint.benchmarks.micro`: 2 groups in one JVM with
+an 8 GiB heap, on the segment store with a warm page cache. Of 10 million commands with 10 steps each, 2,006,879 are members,
+and 4,592,399 fields are dirty. Every command adds to one dirty counter. The time includes encoding the feeds.
+
+The machine was a 32-core EPYC VM under other load (load average 18 to 45), and each figure is a single run after one
+warm-up run. The same code took 7.1 to 9.2 s with 8 threads, so smaller differences in wall time mean nothing.
+
+| threads per group | seconds | CPU seconds | call p50 / p99, ms | late member, median ms |
+|---|---|---|---|---|
+| 1 | 28.1 | 56 | 9 / 45 | 0.8 |
+| 2 | 17.7 | 63 | 12 / 69 | 1.0 |
+| 4 | 10.0 | 63 | 13 / 68 | 1.1 |
+| 8 | 7.1 | 64 | 17 / 89 | 1.6 |
+| 16 | 4.9 | 63 | 13 / 91 | 0.9 |
+
+The larger tracer holds 892 MiB. A round over 1,000 new records per group takes 3 to 5 ms. The warm-up run takes 8.7 to
+12.6 s with 8 threads: it also compiles, verifies page checksums, and competes with the store's merges.
+
+Each optimisation alone, with 8 threads per group. A critical path is the sum over phases of the busiest thread's CPU
+time, which other load distorts less than wall time.
+
+| optimisation | without | with |
+|---|---|---|
+| block summaries | late member 424 ms | 1 ms |
+| summarizing large blocks as they are folded, and 4,096 events per block, not 1,024 | first late member 221 ms, median 4.4 ms | 4.7 ms, 1.0 ms |
+| transient timelines for small fields | 1,911 MiB, 86 CPU s, 1,104 ms of collections | 892 MiB, 60 to 64 CPU s, 220 to 360 ms |
+| retained timelines stop at the horizon, and the largest partition starts first | critical path of the counter's group: sweep 2.4 s, registration 3.0 s | 1.4 s, 2.3 s |
+| loading a hot field on all threads | 10.4 s | 7.1 to 9.2 s |
+| the horizon | 11.3 s | 7.1 to 9.2 s |
+| one lookup for the new fields of a key | registration 33.4 CPU s | 30.7 CPU s |
+| transparent huge pages for the heap (not adopted) | 60 to 61 CPU s | 59 to 67 CPU s |
+
+With 20 million commands that are all members (43 million fields, 20 million effects), 24 threads in all and 8 GiB of heap per group:
+
+| groups | seconds, without warm-up | largest tracer, by its own estimate |
+|---|---|---|
+| 2 | 58 | 5,974 MiB |
+| 4 | 68 | 3,700 MiB |
+
+The run with 2 groups ended with 12,345 MiB of heap for both, so the estimate holds. Its collector pauses were 6 ms at the
+median and 114 ms at most. The budget is 60% of the heap, so nodes with 8 GiB refuse this closure with 2 groups, and take it with 4.
+
+## The miss
+
+The target of 3 s is not met. The roofline assumed 26 million accesses of 1 µs. This history needs about twice as many,
+because the counter alone has 10 million records. The profile is flat and looks bound by memory latency: copying records 18%,
+index probes about 20%, the member set 5%. Not tried:
+
+- An index of the operations that are not plain adds, so that a counter costs its members and not its history. It needs
+  another proof that no surviving add overflows. Until then, each record of a hot dirty field takes 32 bytes of heap.
+- Prefetching the records of a batch.
+- Handing a member's decoded step to its partition. Today it is read up to three times.
+
+## Wrong guesses
+
+- Summaries were computed at their first use. Once folds stopped at the horizon, that first use moved into the fenced
+  round. The median hid it; the benchmark now prints the maximum too.
+- Two values per field are not enough when repairs overlap. The clean value can equal the recorded one by coincidence, and
+  still differ from the value without the earlier repair. The property tests found it, and the fold has a third value.
+- A member's write of the value that the field has anyway counted as taint. With an earlier repair's operation on the field,
+  that added requests without a reason. Such a write now ends the taint, which also stops the fold of an unchanged hot field.
+- Members that arrived before the first end offset were looked up in an empty history, and never again.
