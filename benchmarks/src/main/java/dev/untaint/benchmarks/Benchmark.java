@@ -1,5 +1,8 @@
 package dev.untaint.benchmarks;
 
+import dev.untaint.benchmarks.load.RemoteGenerators;
+import dev.untaint.benchmarks.load.LoadSource;
+import java.net.URI;
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
 import dev.untaint.benchmarks.figures.BaselineFigures;
 import dev.untaint.benchmarks.figures.Interval;
@@ -70,7 +73,7 @@ public final class Benchmark implements AutoCloseable {
     private final AdminClient admin;
     private final ServiceClient services;
     private final ClusterMonitor monitor;
-    private final LoadGenerator generator;
+    private final LoadSource generator;
     private final Map<Phase, SampleLog> samples = new EnumMap<>(Phase.class);
     private final List<String> violations = new ArrayList<>();
 
@@ -79,6 +82,7 @@ public final class Benchmark implements AutoCloseable {
             Workload workload,
             ClusterFile cluster,
             @Nullable ManagedCluster managedCluster,
+            List<URI> generatorUrls,
             Consumer<String> progress) {
         this.profile = profile;
         this.workload = workload;
@@ -88,13 +92,9 @@ public final class Benchmark implements AutoCloseable {
         admin = new AdminClient(cluster);
         services = new ServiceClient(cluster);
         monitor = new ClusterMonitor(cluster, admin);
-        List<InetSocketAddress> gateways = cluster.getServiceNodes().stream()
-                .filter(node -> node.service().equals(Gateway.NAME))
-                .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
-                .map(NodeConfig::getHttpAddress)
-                .toList();
-        generator = new LoadGenerator(
-                workload, Slice.ALL, profile.traffic().generatorThreads(), cluster.toTopology(), gateways);
+        generator = generatorUrls.isEmpty()
+                ? LoadGenerator.create(workload, Slice.ALL, profile.traffic().generatorThreads(), cluster)
+                : new RemoteGenerators(profile, generatorUrls, cluster.readAdminToken());
     }
 
     /** Starts the cluster of {@code spec} in {@code directory}, runs on it, and stops it whatever happens. */
@@ -109,21 +109,21 @@ public final class Benchmark implements AutoCloseable {
                                 .sum(),
                         spec.logGroupCount() * NodeIds.REPLICA_COUNT));
         try (var managed = ManagedCluster.start(directory, spec);
-                var benchmark = new Benchmark(profile, workload, managed.getClusterFile(), managed, progress)) {
+                var benchmark = new Benchmark(profile, workload, managed.getClusterFile(), managed, List.of(), progress)) {
             return benchmark.run();
         }
     }
 
-    /** Runs on a cluster that is already running, and leaves it running. The profile's cluster is ignored. */
-    public static BenchmarkResult runOn(Profile profile, ClusterFile cluster, Consumer<String> progress)
+    /**
+     * Runs on a cluster that is already running, and leaves it running. The profile's cluster is ignored, and its
+     * faults are left to {@link FaultInjector#runOnHost}. Without {@code generatorUrls}, this process sends the load.
+     */
+    public static BenchmarkResult runOn(Profile profile, ClusterFile cluster, List<URI> generatorUrls, Consumer<String> progress)
             throws InterruptedException {
         if (!cluster.application().equals(Tamberlo.NAME)) {
             throw new BenchmarkException("the cluster runs " + cluster.application() + ", expected " + Tamberlo.NAME);
         }
-        if (profile.faults().killsAnyNode()) {
-            throw new BenchmarkException("the profile's faults need a cluster that the benchmark starts itself");
-        }
-        try (var benchmark = new Benchmark(profile, new Workload(profile), cluster, null, progress)) {
+        try (var benchmark = new Benchmark(profile, new Workload(profile), cluster, null, generatorUrls, progress)) {
             return benchmark.run();
         }
     }
@@ -177,14 +177,14 @@ public final class Benchmark implements AutoCloseable {
         long reportNanos = startNanos;
         long requestCount = workload.countRequests(phase);
         LoadRun load = generator.startClosedLoop(phase, concurrency, paused::get);
-        while (!load.isFinished()) {
+        for (LoadRun.Progress state = load.getProgress(); !state.finished(); state = load.getProgress()) {
             Thread.sleep(POLL_INTERVAL);
             long backlog = monitor.readBacklog();
             paused.set(backlog > (long) MAX_BACKLOG_FACTOR * concurrency);
             var elapsed = new Interval(startNanos, System.nanoTime());
             if (elapsed.endNanos() - reportNanos > PROGRESS_INTERVAL.toNanos()) {
                 reportNanos = elapsed.endNanos();
-                long count = load.getCompletedCount();
+                long count = state.completedCount();
                 progress.accept("  %d%% loaded, %,.0f requests/s, %,d child requests and effects pending"
                         .formatted(100 * count / requestCount, count / elapsed.getSeconds(), backlog));
             }
@@ -232,10 +232,9 @@ public final class Benchmark implements AutoCloseable {
         LoadRun load = startLiveLoad(Phase.REPAIR);
         Thread.sleep(Duration.ofSeconds(timing.leadInSeconds()));
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
-        CompletableFuture<Set<String>> faults =
-                managedCluster != null && profile.faults().killsAnyNode()
-                        ? new FaultInjector(profile, managedCluster, admin.getClusterStatus(), progress).start()
-                        : CompletableFuture.completedFuture(Set.of());
+        CompletableFuture<?> faults = managedCluster != null && profile.faults().killsAnyNode()
+                ? new FaultInjector(profile, cluster, admin.getClusterStatus(), progress).start(managedCluster)
+                : CompletableFuture.completedFuture(null);
         RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
         faults.join();
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));

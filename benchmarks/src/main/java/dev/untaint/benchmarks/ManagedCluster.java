@@ -1,5 +1,7 @@
 package dev.untaint.benchmarks;
 
+import dev.untaint.config.NodeConfig;
+import java.util.function.Predicate;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.examples.tamberlo.Tamberlo;
@@ -16,9 +18,12 @@ import java.util.Map;
  */
 public final class ManagedCluster implements AutoCloseable {
     private final LocalCluster cluster;
+    private final Predicate<NodeConfig> isLocal;
     private boolean stopped;
 
-    private ManagedCluster(LocalCluster cluster) {
+    /** {@code isLocal} selects the nodes that this machine runs. */
+    ManagedCluster(LocalCluster cluster, Predicate<NodeConfig> isLocal) {
+        this.isLocal = isLocal;
         this.cluster = cluster;
     }
 
@@ -40,7 +45,7 @@ public final class ManagedCluster implements AutoCloseable {
         if (ClusterDirectory.exists(directory)) {
             throw new BenchmarkException(directory + " already holds a cluster; the benchmark needs a new one");
         }
-        var managed = new ManagedCluster(LocalCluster.create(directory, spec));
+        var managed = new ManagedCluster(LocalCluster.create(directory, spec), _ -> true);
         Runtime.getRuntime().addShutdownHook(new Thread(managed::close, "cluster-shutdown"));
         managed.startStoppedNodes();
         return managed;
@@ -61,7 +66,7 @@ public final class ManagedCluster implements AutoCloseable {
     /** Returns when all nodes serve. On failure, none of those that it started is left running. */
     synchronized void startStoppedNodes() throws InterruptedException {
         if (!stopped) {
-            cluster.up();
+            cluster.up(isLocal);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.cli;
 
+import java.util.ArrayList;
+import java.net.URI;
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.profile.Profile;
@@ -50,6 +52,13 @@ final class BenchCommand implements Callable<Integer> {
             description = "Uses the new, running cluster of this cluster.json.")
     @Nullable Path clusterFile;
 
+    @Option(
+            names = "--generators",
+            split = ",",
+            paramLabel = "URL",
+            description = "With --cluster: the bench-agent processes that send the load. Default: this process.")
+    List<URI> generatorUrls = new ArrayList<>();
+
     @ArgGroup(
             exclusive = false,
             heading = "To write the profile's cluster files for other hosts into --dir, and exit:%n")
@@ -94,10 +103,13 @@ final class BenchCommand implements Callable<Integer> {
         if (outputDirectory == null || !Files.isWritable(outputDirectory) || Files.isDirectory(outputFile)) {
             throw new ParameterException(command.commandLine(), "--output " + outputFile + " is not a writable file");
         }
+        if (clusterFile == null && !generatorUrls.isEmpty()) {
+            throw new ParameterException(command.commandLine(), "--generators needs --cluster");
+        }
         var printer = new BenchmarkPrinter(out);
         BenchmarkResult result = clusterFile == null
                 ? options.runLocally(profile, !noTracking, printer)
-                : Benchmark.runOn(profile, readCluster(clusterFile), printer::printProgress);
+                : Benchmark.runOn(profile, readCluster(clusterFile), generatorUrls, printer::printProgress);
         printer.printResult(result);
         try {
             Files.writeString(outputFile, result.toJson());

@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,
-            BenchCommand.class,
+            BenchCommand.class, BenchAgentCommand.class,
             ClusterCommand.class,
             RepairCommand.class,
             RunNodeCommand.class

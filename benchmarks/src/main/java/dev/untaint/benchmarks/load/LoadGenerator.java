@@ -1,5 +1,10 @@
 package dev.untaint.benchmarks.load;
 
+import dev.untaint.examples.tamberlo.Gateway;
+import java.util.Comparator;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ClusterFile;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.core.cluster.Topology;
@@ -20,7 +25,7 @@ import java.util.stream.IntStream;
  * Sends a workload to the gateway over HTTP. Its threads share nothing: each has its own connections, slice of the
  * requests and sample log. Several generators can split a run in the same way, with one {@link Slice} each.
  */
-public final class LoadGenerator implements AutoCloseable {
+public final class LoadGenerator implements LoadSource {
     private static final int MAX_CONNECTION_COUNT = 12_000;
 
     private final Workload workload;
@@ -43,12 +48,22 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    /** Offers this generator's share of {@code totalRate} requests per second. */
+    /** Creates a generator for the gateway shards of {@code cluster}. */
+    public static LoadGenerator create(Workload workload, Slice slice, int threadCount, ClusterFile cluster) {
+        List<InetSocketAddress> gateways = cluster.getServiceNodes().stream()
+                .filter(node -> node.service().equals(Gateway.NAME))
+                .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
+                .map(NodeConfig::getHttpAddress)
+                .toList();
+        return new LoadGenerator(workload, slice, threadCount, cluster.toTopology(), gateways);
+    }
+
+    @Override
     public LoadRun startOpenLoop(Phase phase, double totalRate, long seed) {
         return start((router, part) -> new OpenLoopDriver(router, workload, phase, part, totalRate, seed));
     }
 
-    /** Sends this generator's slice of {@code phase} as fast as it is answered, except while {@code isPaused}. */
+    @Override
     public LoadRun startClosedLoop(Phase phase, int concurrency, BooleanSupplier isPaused) {
         int threadConcurrency = Math.ceilDiv(concurrency, routers.size());
         return start(
@@ -61,7 +76,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     private LoadRun start(BiFunction<Router, Slice, Driver> createDriver) {
-        return new LoadRun(IntStream.range(0, routers.size())
+        return new LocalLoadRun(IntStream.range(0, routers.size())
                 .mapToObj(index -> createDriver.apply(routers.get(index), slice.split(index, routers.size())))
                 .toList());
     }

@@ -1,29 +1,19 @@
 package dev.untaint.benchmarks.load;
 
-import java.util.List;
-
-/** A phase that the generator is running. Thread-safe. */
-public final class LoadRun {
-    private final List<Driver> drivers;
-
-    LoadRun(List<Driver> drivers) {
-        this.drivers = drivers;
-        drivers.forEach(Driver::start);
-    }
-
-    public long getCompletedCount() {
-        return drivers.stream().mapToLong(Driver::getCompletedCount).sum();
-    }
-
-    public boolean isFinished() {
-        return drivers.stream().allMatch(driver -> driver.getResult().isDone());
-    }
+/** A phase that a {@link LoadSource} is running. */
+public interface LoadRun {
+    /** Returns the progress so far. */
+    Progress getProgress();
 
     /** Issues no further requests, waits until those in flight have ended or timed out, and returns all samples. */
-    public SampleLog stop() {
-        drivers.forEach(Driver::stop);
-        var samples = new SampleLog();
-        drivers.forEach(driver -> samples.merge(driver.getResult().join()));
-        return samples;
+    SampleLog stop();
+
+    /** {@code finished} is true once every request of a bounded phase has ended. */
+    record Progress(long completedCount, boolean finished) {
+        static final Progress EMPTY = new Progress(0, true);
+
+        Progress plus(Progress other) {
+            return new Progress(completedCount + other.completedCount, finished && other.finished);
+        }
     }
 }

@@ -1,5 +1,13 @@
 package dev.untaint.benchmarks.load;
 
+import java.io.DataOutputStream;
+import java.io.DataInputStream;
+import java.io.BufferedOutputStream;
+import java.io.BufferedInputStream;
+import java.io.OutputStream;
+import java.io.InputStream;
+import java.io.IOException;
+import it.unimi.dsi.fastutil.io.BinIO;
 import dev.untaint.benchmarks.workload.RequestKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -51,6 +59,31 @@ public final class SampleLog {
         return chunks.stream()
                 .flatMap(chunk -> IntStream.range(0, chunk.size() / WORD_COUNT)
                         .mapToObj(index -> decodeSample(chunk, index * WORD_COUNT)));
+    }
+
+    /** Writes each chunk as its word count and its words, and then a count of 0. */
+    void writeTo(OutputStream stream) throws IOException {
+        var out = new DataOutputStream(new BufferedOutputStream(stream));
+        for (LongArrayList chunk : chunks) {
+            out.writeInt(chunk.size());
+            BinIO.storeLongs(chunk.elements(), 0, chunk.size(), out);
+        }
+        out.writeInt(0);
+        out.flush();
+    }
+
+    /** Reads the output of {@link #writeTo}, and adds {@code shiftNanos} to each sample's time. */
+    static SampleLog readFrom(InputStream stream, long shiftNanos) throws IOException {
+        var in = new DataInputStream(new BufferedInputStream(stream));
+        var samples = new SampleLog();
+        for (int wordCount = in.readInt(); wordCount > 0; wordCount = in.readInt()) {
+            var chunk = new LongArrayList(wordCount);
+            for (int index = 0; index < wordCount; index++) {
+                chunk.add(in.readLong() + (index % WORD_COUNT == 0 ? shiftNanos : 0));
+            }
+            samples.chunks.add(chunk);
+        }
+        return samples;
     }
 
     private static Sample decodeSample(LongArrayList chunk, int offset) {

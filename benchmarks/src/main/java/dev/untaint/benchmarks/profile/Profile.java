@@ -125,7 +125,7 @@ public record Profile(
     public record History(long commands, int concurrency) {
         public History {
             requirePositive("history.commands", (double) commands);
-            requireRange("history.concurrency", concurrency, 1, 5_000);
+            requireRange("history.concurrency", concurrency, 1, 50_000);
         }
     }
 

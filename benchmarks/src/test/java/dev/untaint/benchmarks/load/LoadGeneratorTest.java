@@ -76,7 +76,7 @@ class LoadGeneratorTest {
         for (int index = 0; index < 3; index++) {
             try (LoadGenerator generator = createGenerator(new Slice(index, 3))) {
                 LoadRun run = generator.startClosedLoop(Phase.SETUP, 4, () -> false);
-                await().until(run::isFinished);
+                await().until(() -> run.getProgress().finished());
                 samples.merge(run.stop());
             }
         }
@@ -91,7 +91,7 @@ class LoadGeneratorTest {
         try (LoadGenerator generator = createGenerator(Slice.ALL)) {
             server.stop(0);
             LoadRun run = generator.startClosedLoop(Phase.SETUP, 4, () -> false);
-            await().until(run::isFinished);
+            await().until(() -> run.getProgress().finished());
 
             assertThat(run.stop().stream())
                     .hasSize((int) workload.countRequests(Phase.SETUP))

@@ -1,0 +1,123 @@
+package dev.untaint.benchmarks.load;
+
+import tools.jackson.databind.PropertyNamingStrategies;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.untaint.benchmarks.profile.Profile;
+import dev.untaint.benchmarks.workload.Phase;
+import dev.untaint.benchmarks.workload.Workload;
+import dev.untaint.config.ClusterFile;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Sends one slice of a benchmark's load for {@link RemoteGenerators}, which must present the cluster's admin token. It
+ * serves one benchmark run. All state belongs to the HTTP server's single thread, and every call may be repeated.
+ */
+public final class GeneratorServer implements AutoCloseable {
+    static final String START_PATH = "/start";
+    static final String PROGRESS_PATH = "/progress";
+    static final String CLOCK_PATH = "/clock";
+    static final String SAMPLES_PATH = "/samples";
+
+    private static final Logger LOG = LoggerFactory.getLogger(GeneratorServer.class);
+    private static final JsonMapper REQUEST_MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    private final ClusterFile cluster;
+    private final byte[] authorization;
+    private final HttpServer server;
+    private @Nullable LoadGenerator generator;
+    private @Nullable Phase phase;
+    private @Nullable LoadRun run;
+    private volatile boolean paused;
+
+    /** Starts a phase: closed-loop if {@code concurrency} is positive, else open-loop. */
+    record Start(Profile profile, Slice slice, Phase phase, int concurrency, double totalRate, long seed) {}
+
+    public GeneratorServer(ClusterFile cluster, InetSocketAddress address) throws IOException {
+        this.cluster = cluster;
+        authorization = ("Bearer " + cluster.readAdminToken()).getBytes(UTF_8);
+        server = HttpServer.create(address, 0);
+        addRoute(START_PATH, exchange -> {
+            startPhase(REQUEST_MAPPER.readValue(exchange.getRequestBody(), Start.class));
+            sendJson(exchange, getRun().getProgress());
+        });
+        addRoute(PROGRESS_PATH, exchange -> {
+            paused = REQUEST_MAPPER.readValue(exchange.getRequestBody(), Boolean.class);
+            sendJson(exchange, getRun().getProgress());
+        });
+        addRoute(CLOCK_PATH, exchange -> sendJson(exchange, System.nanoTime()));
+        addRoute(SAMPLES_PATH, exchange -> {
+            SampleLog samples = getRun().stop();
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, 0);
+            samples.writeTo(exchange.getResponseBody());
+        });
+        server.start();
+    }
+
+    public InetSocketAddress getAddress() {
+        return server.getAddress();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        if (generator != null) {
+            generator.close();
+        }
+    }
+
+    private void addRoute(String path, HttpHandler handler) {
+        server.createContext(path, exchange -> {
+            try {
+                String header = exchange.getRequestHeaders().getFirst("Authorization");
+                if (header != null && MessageDigest.isEqual(authorization, header.getBytes(UTF_8))) {
+                    handler.handle(exchange);
+                } else {
+                    exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAUTHORIZED, -1);
+                }
+            } catch (RuntimeException e) {
+                LOG.error("The request to {} failed", path, e);
+                exchange.sendResponseHeaders(HttpURLConnection.HTTP_INTERNAL_ERROR, -1);
+            } finally {
+                exchange.close();
+            }
+        });
+    }
+
+    private void startPhase(Start start) {
+        if (generator == null) {
+            int threadCount = start.profile().traffic().generatorThreads();
+            generator = LoadGenerator.create(new Workload(start.profile()), start.slice(), threadCount, cluster);
+        }
+        if (start.phase() != phase) {
+            phase = start.phase();
+            paused = false;
+            run = start.concurrency() > 0
+                    ? generator.startClosedLoop(start.phase(), start.concurrency(), () -> paused)
+                    : generator.startOpenLoop(start.phase(), start.totalRate(), start.seed());
+        }
+    }
+
+    private LoadRun getRun() {
+        return Objects.requireNonNull(run, "no phase has been started");
+    }
+
+    private static void sendJson(HttpExchange exchange, Object value) throws IOException {
+        byte[] body = JsonMapper.shared().writeValueAsBytes(value);
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
+        exchange.getResponseBody().write(body);
+    }
+}
