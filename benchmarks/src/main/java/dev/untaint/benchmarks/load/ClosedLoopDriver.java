@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
  */
 final class ClosedLoopDriver extends Driver {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final int concurrency;
     private final BooleanSupplier isPaused;
@@ -39,8 +40,11 @@ final class ClosedLoopDriver extends Driver {
     private void sendAttempt(UserRequest request, long intendedNanos) {
         send(new Exchange(request, intendedNanos, sample -> {
             boolean isOverloaded = sample.status() == ErrorCode.OVERLOADED.httpStatus();
-            if (isOverloaded && System.nanoTime() - intendedNanos < Exchange.TIMEOUT_NANOS / 2) {
-                schedule(() -> sendAttempt(request, intendedNanos), RETRY_DELAY_NANOS);
+            long elapsedNanos = System.nanoTime() - intendedNanos;
+            if (isOverloaded && elapsedNanos < Exchange.TIMEOUT_NANOS / 2) {
+                // Exponential backoff: at a fixed delay, the retries of a few thousand clients saturate the gateway.
+                long delayNanos = Math.clamp(elapsedNanos, RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+                schedule(() -> sendAttempt(request, intendedNanos), delayNanos);
             } else {
                 record(sample);
                 issueRequests();
