@@ -1,8 +1,5 @@
 package dev.untaint.benchmarks;
 
-import dev.untaint.benchmarks.load.RemoteGenerators;
-import dev.untaint.benchmarks.load.LoadSource;
-import java.net.URI;
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
 import dev.untaint.benchmarks.figures.BaselineFigures;
 import dev.untaint.benchmarks.figures.Interval;
@@ -12,6 +9,8 @@ import dev.untaint.benchmarks.figures.TrafficShape;
 import dev.untaint.benchmarks.figures.Usage;
 import dev.untaint.benchmarks.load.LoadGenerator;
 import dev.untaint.benchmarks.load.LoadRun;
+import dev.untaint.benchmarks.load.LoadSource;
+import dev.untaint.benchmarks.load.RemoteGenerators;
 import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.load.Slice;
@@ -26,24 +25,19 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.NodeConfig;
-import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.examples.tamberlo.Gateway;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterSpec;
-import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -109,7 +103,8 @@ public final class Benchmark implements AutoCloseable {
                                 .sum(),
                         spec.logGroupCount() * NodeIds.REPLICA_COUNT));
         try (var managed = ManagedCluster.start(directory, spec);
-                var benchmark = new Benchmark(profile, workload, managed.getClusterFile(), managed, List.of(), progress)) {
+                var benchmark =
+                        new Benchmark(profile, workload, managed.getClusterFile(), managed, List.of(), progress)) {
             return benchmark.run();
         }
     }
@@ -118,7 +113,8 @@ public final class Benchmark implements AutoCloseable {
      * Runs on a cluster that is already running, and leaves it running. The profile's cluster is ignored, and its
      * faults are left to {@link FaultInjector#runOnHost}. Without {@code generatorUrls}, this process sends the load.
      */
-    public static BenchmarkResult runOn(Profile profile, ClusterFile cluster, List<URI> generatorUrls, Consumer<String> progress)
+    public static BenchmarkResult runOn(
+            Profile profile, ClusterFile cluster, List<URI> generatorUrls, Consumer<String> progress)
             throws InterruptedException {
         if (!cluster.application().equals(Tamberlo.NAME)) {
             throw new BenchmarkException("the cluster runs " + cluster.application() + ", expected " + Tamberlo.NAME);

@@ -1,14 +1,12 @@
 package dev.untaint.benchmarks;
 
+import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.client.AdminClient;
-import dev.untaint.launcher.LocalCluster;
+import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
+import dev.untaint.launcher.LocalCluster;
 import java.time.Duration;
-import dev.untaint.benchmarks.profile.Profile;
-import dev.untaint.config.ClusterFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Set;
@@ -16,6 +14,8 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Kills the nodes that a profile names in mid-repair, and starts them again. */

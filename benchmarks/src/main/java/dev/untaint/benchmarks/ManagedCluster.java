@@ -1,9 +1,8 @@
 package dev.untaint.benchmarks;
 
-import dev.untaint.config.NodeConfig;
-import java.util.function.Predicate;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
@@ -11,6 +10,7 @@ import dev.untaint.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A loopback cluster that lives for one run. Its nodes are detached processes, so a shutdown hook also stops them.

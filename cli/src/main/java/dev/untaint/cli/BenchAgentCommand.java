@@ -2,7 +2,9 @@ package dev.untaint.cli;
 
 import dev.untaint.benchmarks.FaultInjector;
 import dev.untaint.benchmarks.load.GeneratorServer;
+import dev.untaint.benchmarks.load.LoadGenerator;
 import dev.untaint.benchmarks.profile.ProfileReader;
+import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.config.ClusterFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,7 +32,11 @@ final class BenchAgentCommand {
             @Parameters(paramLabel = "PORT") int port)
             throws IOException, InterruptedException {
         ClusterFile cluster = directory.openCluster().getClusterFile();
-        try (var server = new GeneratorServer(cluster, new InetSocketAddress(host, port))) {
+        try (var server = new GeneratorServer(
+                new InetSocketAddress(host, port),
+                cluster.readAdminToken(),
+                (profile, slice) -> LoadGenerator.create(
+                        new Workload(profile), slice, profile.traffic().generatorThreads(), cluster))) {
             getOut().printf("The load generator listens on %s.%n", server.getAddress());
             Thread.currentThread().join();
         }
@@ -41,8 +47,7 @@ final class BenchAgentCommand {
             @Mixin DirectoryOption directory,
             @Option(names = "--profile", required = true, paramLabel = "FILE", description = "As for bench.")
                     Path profileFile,
-            @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for bench.")
-                    @Nullable Map<String, String> overrides,
+            @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for bench.") @Nullable Map<String, String> overrides,
             @Parameters(paramLabel = "HOST") String host)
             throws InterruptedException {
         FaultInjector.runOnHost(

@@ -1,7 +1,5 @@
 package dev.untaint.cli;
 
-import java.util.ArrayList;
-import java.net.URI;
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.profile.Profile;
@@ -12,8 +10,10 @@ import dev.untaint.launcher.ClusterSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,8 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,
-            BenchCommand.class, BenchAgentCommand.class,
+            BenchCommand.class,
+            BenchAgentCommand.class,
             ClusterCommand.class,
             RepairCommand.class,
             RunNodeCommand.class

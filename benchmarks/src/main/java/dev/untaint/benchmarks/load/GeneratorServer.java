@@ -1,6 +1,5 @@
 package dev.untaint.benchmarks.load;
 
-import tools.jackson.databind.PropertyNamingStrategies;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -8,16 +7,16 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.workload.Phase;
-import dev.untaint.benchmarks.workload.Workload;
-import dev.untaint.config.ClusterFile;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -35,7 +34,7 @@ public final class GeneratorServer implements AutoCloseable {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
-    private final ClusterFile cluster;
+    private final BiFunction<Profile, Slice, LoadGenerator> createGenerator;
     private final byte[] authorization;
     private final HttpServer server;
     private @Nullable LoadGenerator generator;
@@ -46,9 +45,11 @@ public final class GeneratorServer implements AutoCloseable {
     /** Starts a phase: closed-loop if {@code concurrency} is positive, else open-loop. */
     record Start(Profile profile, Slice slice, Phase phase, int concurrency, double totalRate, long seed) {}
 
-    public GeneratorServer(ClusterFile cluster, InetSocketAddress address) throws IOException {
-        this.cluster = cluster;
-        authorization = ("Bearer " + cluster.readAdminToken()).getBytes(UTF_8);
+    public GeneratorServer(
+            InetSocketAddress address, String adminToken, BiFunction<Profile, Slice, LoadGenerator> createGenerator)
+            throws IOException {
+        this.createGenerator = createGenerator;
+        authorization = ("Bearer " + adminToken).getBytes(UTF_8);
         server = HttpServer.create(address, 0);
         addRoute(START_PATH, exchange -> {
             startPhase(REQUEST_MAPPER.readValue(exchange.getRequestBody(), Start.class));
@@ -99,8 +100,7 @@ public final class GeneratorServer implements AutoCloseable {
 
     private void startPhase(Start start) {
         if (generator == null) {
-            int threadCount = start.profile().traffic().generatorThreads();
-            generator = LoadGenerator.create(new Workload(start.profile()), start.slice(), threadCount, cluster);
+            generator = createGenerator.apply(start.profile(), start.slice());
         }
         if (start.phase() != phase) {
             phase = start.phase();

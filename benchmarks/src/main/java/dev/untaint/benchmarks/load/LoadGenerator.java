@@ -1,13 +1,12 @@
 package dev.untaint.benchmarks.load;
 
-import dev.untaint.examples.tamberlo.Gateway;
-import java.util.Comparator;
-import dev.untaint.config.ServiceNodeConfig;
-import dev.untaint.config.NodeConfig;
-import dev.untaint.config.ClusterFile;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.Workload;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.examples.tamberlo.Gateway;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,6 +14,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;

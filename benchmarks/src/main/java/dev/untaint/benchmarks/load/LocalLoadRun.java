@@ -14,7 +14,8 @@ final class LocalLoadRun implements LoadRun {
     @Override
     public Progress getProgress() {
         return drivers.stream()
-                .map(driver -> new Progress(driver.getCompletedCount(), driver.getResult().isDone()))
+                .map(driver -> new Progress(
+                        driver.getCompletedCount(), driver.getResult().isDone()))
                 .reduce(Progress.EMPTY, Progress::plus);
     }
 

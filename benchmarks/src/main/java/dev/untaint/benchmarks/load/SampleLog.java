@@ -1,15 +1,15 @@
 package dev.untaint.benchmarks.load;
 
-import java.io.DataOutputStream;
-import java.io.DataInputStream;
-import java.io.BufferedOutputStream;
-import java.io.BufferedInputStream;
-import java.io.OutputStream;
-import java.io.InputStream;
-import java.io.IOException;
-import it.unimi.dsi.fastutil.io.BinIO;
 import dev.untaint.benchmarks.workload.RequestKind;
+import it.unimi.dsi.fastutil.io.BinIO;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

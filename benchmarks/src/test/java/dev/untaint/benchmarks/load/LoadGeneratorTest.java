@@ -1,14 +1,18 @@
 package dev.untaint.benchmarks.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.untaint.benchmarks.figures.Interval;
+import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.RequestKind;
 import dev.untaint.benchmarks.workload.Workload;
+import dev.untaint.client.ApiException;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.examples.tamberlo.Gateway;
@@ -16,6 +20,7 @@ import dev.untaint.oracle.RequestIds;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
@@ -23,13 +28,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class LoadGeneratorTest {
-    private final Workload workload = new Workload(ProfileReader.readPackaged("small", Map.of()));
+    private static final String TOKEN = "test-token";
+
+    private final Profile profile = ProfileReader.readPackaged("small", Map.of());
+    private final Workload workload = new Workload(profile);
     private final Topology topology = new Topology(1, List.of(new ShardInfo(0, Gateway.NAME, 0, 0)));
     private final AtomicLong receivedCount = new AtomicLong();
     private final Set<String> acceptedBodies = ConcurrentHashMap.newKeySet();
@@ -87,6 +96,38 @@ class LoadGeneratorTest {
     }
 
     @Test
+    void remoteGeneratorsCoverAPhaseOnceOnTheCallersClock() throws IOException {
+        responsesAllowed.complete(true);
+        try (GeneratorServer first = createGeneratorServer();
+                GeneratorServer second = createGeneratorServer();
+                var generators = new RemoteGenerators(profile, List.of(getUrl(first), getUrl(second)), TOKEN)) {
+            long startNanos = System.nanoTime();
+            LoadRun run = generators.startClosedLoop(Phase.SETUP, 4, () -> false);
+            await().until(() -> run.getProgress().finished());
+
+            List<Sample> samples = run.stop().stream().toList();
+
+            int requestCount = (int) workload.countRequests(Phase.SETUP);
+            assertThat(samples).hasSize(requestCount).allMatch(Sample::isSuccessful);
+            assertThat(acceptedBodies).hasSize(requestCount);
+            long marginNanos = TimeUnit.SECONDS.toNanos(5);
+            var interval = new Interval(startNanos - marginNanos, System.nanoTime());
+            assertThat(samples).allMatch(sample -> interval.contains(sample.intendedNanos()));
+        }
+    }
+
+    @Test
+    void generatorServerRefusesAWrongToken() throws IOException {
+        try (GeneratorServer agent = createGeneratorServer();
+                var generators = new RemoteGenerators(profile, List.of(getUrl(agent)), "wrong-token")) {
+            assertThatThrownBy(() -> generators.startClosedLoop(Phase.SETUP, 4, () -> false))
+                    .isInstanceOf(ApiException.class)
+                    .hasMessageContaining("401");
+            assertThat(receivedCount).hasValue(0);
+        }
+    }
+
+    @Test
     void recordsRefusedConnectionsAsFailures() {
         try (LoadGenerator generator = createGenerator(Slice.ALL)) {
             server.stop(0);
@@ -112,6 +153,18 @@ class LoadGeneratorTest {
 
     private LoadGenerator createGenerator(Slice slice) {
         return new LoadGenerator(workload, slice, 2, topology, List.of(server.getAddress()));
+    }
+
+    private GeneratorServer createGeneratorServer() throws IOException {
+        return new GeneratorServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                TOKEN,
+                (received, slice) ->
+                        new LoadGenerator(new Workload(received), slice, 2, topology, List.of(server.getAddress())));
+    }
+
+    private static URI getUrl(GeneratorServer agent) {
+        return URI.create("http://127.0.0.1:" + agent.getAddress().getPort());
     }
 
     private void respond(HttpExchange exchange) throws IOException {

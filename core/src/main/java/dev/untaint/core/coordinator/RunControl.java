@@ -101,7 +101,12 @@ final class RunControl {
         long elapsedMillis = nowMillis - roundStartMillis;
         if (attempt != null && elapsedMillis > attemptTimeoutMillis) {
             lastAbortCauses = describeWaits();
-            LOG.warn("Repair {}: {} aborted after {} ms, waiting for {}", setup.repairId(), phase, elapsedMillis, lastAbortCauses);
+            LOG.warn(
+                    "Repair {}: {} aborted after {} ms, waiting for {}",
+                    setup.repairId(),
+                    phase,
+                    elapsedMillis,
+                    lastAbortCauses);
             attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
             startRound(RunPhase.STAGE, null, nowMillis);
             return;
@@ -111,7 +116,13 @@ final class RunControl {
         }
         completeCounts = getCounts();
         if (applying) {
-            LOG.info("Repair {}: round {} ({}) took {} ms, {}", setup.repairId(), round, phase, elapsedMillis, completeCounts);
+            LOG.info(
+                    "Repair {}: round {} ({}) took {} ms, {}",
+                    setup.repairId(),
+                    round,
+                    phase,
+                    elapsedMillis,
+                    completeCounts);
         }
         if (phase == RunPhase.FENCE) {
             phase = RunPhase.PREPARE;
