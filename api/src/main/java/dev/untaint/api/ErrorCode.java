@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum ErrorCode {
     /** The input is malformed or past a limit. */
     INVALID_REQUEST(400),
+    /** An administrator has contained the principal; nothing ran. */
+    PRINCIPAL_CONTAINED(403),
     /** A repair removed the request while it ran. */
     REQUEST_UNDONE(409),
     /** The handler threw an exception. */

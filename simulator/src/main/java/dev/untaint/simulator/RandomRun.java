@@ -112,8 +112,12 @@ public final class RandomRun {
     private void runWithFaults() {
         RandomGenerator random = events.getRandom();
         Cluster cluster = simulation.getCluster();
-        var workload =
-                new RandomWorkload(cluster, simulation.getClients(), simulation.getAdministrator(), createKeys());
+        var workload = new RandomWorkload(
+                cluster,
+                simulation.getClients(),
+                simulation.getAdministrator(),
+                simulation.getResponder(),
+                createKeys());
         long durationMicros = events.drawMicros(1_500, 10_000);
         int requestCount = scale == Scale.LARGE
                 ? 5_000

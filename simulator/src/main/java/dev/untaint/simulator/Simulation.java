@@ -21,6 +21,7 @@ import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ProgramService;
+import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class Simulation {
     private final Cluster cluster;
     private final Clients clients;
     private final Administrator administrator;
+    private final Responder responder;
 
     public Simulation(EventQueue events, ClusterOptions options) {
         this.events = events;
@@ -59,6 +61,7 @@ public final class Simulation {
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
+        responder = new Responder(cluster, administrator);
     }
 
     public Cluster getCluster() {
@@ -71,6 +74,10 @@ public final class Simulation {
 
     public Administrator getAdministrator() {
         return administrator;
+    }
+
+    public Responder getResponder() {
+        return responder;
     }
 
     public EffectSink getSink() {
@@ -113,7 +120,8 @@ public final class Simulation {
                         .toList(),
                 finalReads,
                 sink.getDeliveries(),
-                administrator);
+                administrator,
+                responder);
         List<Violation> violations = new ArrayList<>();
         for (Invariant invariant : Invariant.ALL) {
             invariant.check(run, description -> violations.add(new Violation(invariant.getPromise(), description)));
@@ -125,6 +133,7 @@ public final class Simulation {
         DurableState durableState = cluster.getDurableState();
         return Stream.<Stream<?>>of(
                         Stream.of("an administrator's command").filter(_ -> administrator.hasPendingCommands()),
+                        Stream.of("a containment or a resubmission").filter(_ -> responder.hasWork()),
                         Stream.of("a call in transit")
                                 .filter(_ -> cluster.getNetwork().hasCallsInTransit()),
                         Stream.of("a layout change").filter(_ -> durableState.hasTransfer()),
@@ -144,6 +153,7 @@ public final class Simulation {
     boolean hasUnfinishedRepair() {
         return administrator.hasPendingCommands()
                 || cluster.getDurableState().hasTransfer()
+                || responder.hasWork()
                 || cluster.getDurableState().getRepairs().stream().anyMatch(Simulation::isUnfinished);
     }
 

@@ -103,6 +103,11 @@ public final class Coordinator implements ReplicatedStateMachine {
                         METADATA_GROUP_NAME);
     }
 
+    /** Returns the source of the statuses of containments and resubmissions, or null unless this replica leads. */
+    public @Nullable PolicyControl findPolicyControl() {
+        return leader == null ? null : leader.getPolicyControl();
+    }
+
     private RepairStatus createStatus(Repair repair) {
         return leader == null ? RepairStatus.of(repair) : leader.createStatus(repair);
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The leader role of the metadata group for one term: proposes commands, and sends the groups their directives. */
 final class CoordinatorLeader {
@@ -26,6 +27,7 @@ final class CoordinatorLeader {
     private final RepairScheduler scheduler;
     private final ProgressMonitor monitor;
     private final LayoutControl layoutControl;
+    private final PolicyControl policy;
     private final ReconcileLoop loop;
 
     /** One entry for each unapplied proposal. The log applies them in order. */
@@ -44,6 +46,7 @@ final class CoordinatorLeader {
         layoutControl = new LayoutControl(node, state, groups, this::propose);
         scheduler = new RepairScheduler(node, state, groups, this::createStamp, this::propose);
         monitor = new ProgressMonitor(node, state, groups, scheduler);
+        policy = new PolicyControl(node, state, groups, this::createStamp, this::propose);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
 
@@ -81,6 +84,10 @@ final class CoordinatorLeader {
         return run != null && run.getCompleteCounts() != null;
     }
 
+    PolicyControl getPolicyControl() {
+        return policy;
+    }
+
     private Stamp createStamp() {
         stamp = stamp.next();
         return stamp;
@@ -89,6 +96,7 @@ final class CoordinatorLeader {
     private void reconcile() {
         layoutControl.reconcile();
         scheduler.reconcile();
+        policy.reconcile();
         monitor.recordProgress();
         sendDirectives();
     }
@@ -100,10 +108,14 @@ final class CoordinatorLeader {
                 ? null
                 : new ControlMessage.Decision(commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done);
         LayoutState layout = state.getLayout().getState();
+        List<RunControl> controls =
+                Stream.concat(scheduler.getRuns().stream(), policy.streamRuns()).toList();
+        ControlMessage.PolicyDirective policyDirective = policy.createDirective();
         List<Object> version = List.of(
                 layout.sequence(),
                 Optional.ofNullable(decision),
-                scheduler.getRuns().stream().map(RunControl::getVersion).toList());
+                policyDirective,
+                controls.stream().map(RunControl::getVersion).toList());
         long now = node.getMonotonicMillis();
         if (version.equals(sentVersion) && now - directiveMillis < DIRECTIVE_MILLIS) {
             return;
@@ -114,7 +126,7 @@ final class CoordinatorLeader {
         long expireBeforeMillis = state.getRepairs().stream()
                         .filter(Repair::isOpen)
                         .mapToLong(Repair::createdMillis)
-                        .reduce(timeMillis, Math::min)
+                        .reduce(policy.getPinnedMillis(timeMillis), Math::min)
                 - node.retentionMillis();
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
         createStamp();
@@ -125,13 +137,13 @@ final class CoordinatorLeader {
         for (int group = 0; group < receiverCount; group++) {
             boolean member = group < groups.getGroupCount();
             List<ControlMessage.RunDirective> runs = new ArrayList<>();
-            for (RunControl run : scheduler.getRuns()) {
+            for (RunControl run : controls) {
                 if (member) {
                     runs.add(run.createDirective(group));
                 }
             }
-            var directive =
-                    new ControlMessage.GroupDirective(stamp, decision, runs, expireBeforeMillis, obsoleteEpoch, layout);
+            var directive = new ControlMessage.GroupDirective(
+                    stamp, decision, runs, expireBeforeMillis, obsoleteEpoch, layout, policyDirective);
             int leaderNodeId = groups.findLiveLeader(group);
             if (leaderNodeId >= 0) {
                 node.send(leaderNodeId, directive);

@@ -44,7 +44,7 @@ final class LayoutDecisions {
         return topology;
     }
 
-    /** No handover starts while {@code applyingRepair}. */
+    /** No handover starts while {@code applyingRepair}, which includes its resubmission. */
     CommandResult apply(MetadataCommand.LayoutCommand command, boolean applyingRepair) {
         Transfer transfer = state.transfer();
         return switch (command) {

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Selector;
 
 /** An entry of the metadata group's log. */
@@ -55,4 +56,24 @@ public sealed interface MetadataCommand {
 
     @Tag(63)
     record FinishLayoutChange(long sequence) implements LayoutCommand {}
+
+    /** Changes the containments or the resubmissions. */
+    sealed interface PolicyCommand extends MetadataCommand {}
+
+    @Tag(40)
+    record Contain(String principal, long fromMillis, long timeMillis) implements PolicyCommand {}
+
+    @Tag(41)
+    record Lift(String principal) implements PolicyCommand {}
+
+    /** The closure of a containment cannot be traced. */
+    @Tag(42)
+    record RecordUntraced(long containmentId, String problem) implements PolicyCommand {}
+
+    /** Starts a resubmission, or changes its rate. */
+    @Tag(43)
+    record Resubmit(long repairId, int requestsPerSecond) implements PolicyCommand {}
+
+    @Tag(44)
+    record FinishResubmission(long repairId, ResubmissionProgress total) implements PolicyCommand {}
 }

@@ -21,6 +21,7 @@ final class MetadataState {
 
     private final NavigableMap<Long, Repair> repairs = new TreeMap<>();
     private final LayoutDecisions layout;
+    private final PolicyState policies;
     private long lastRepairId;
     private long lastOrder;
 
@@ -29,10 +30,20 @@ final class MetadataState {
         snapshot.repairs().forEach(this::putRepair);
         lastRepairId = snapshot.lastRepairId();
         lastOrder = snapshot.lastOrder();
+        policies = new PolicyState(snapshot.policies());
     }
 
     MetadataSnapshot createSnapshot() {
-        return new MetadataSnapshot(List.copyOf(repairs.values()), lastRepairId, lastOrder, layout.createSnapshot());
+        return new MetadataSnapshot(
+                List.copyOf(repairs.values()),
+                lastRepairId,
+                lastOrder,
+                layout.createSnapshot(),
+                policies.createSnapshot());
+    }
+
+    PolicyState getPolicies() {
+        return policies;
     }
 
     LayoutDecisions getLayout() {
@@ -74,7 +85,10 @@ final class MetadataState {
     CommandResult apply(MetadataCommand command) {
         return switch (command) {
             case MetadataCommand.Barrier _ -> new Accepted(0);
-            case MetadataCommand.LayoutCommand layoutCommand -> layout.apply(layoutCommand, findCurrent() != null);
+            case MetadataCommand.LayoutCommand layoutCommand ->
+                layout.apply(layoutCommand, findCurrent() != null || policies.findRunning() != null);
+            case MetadataCommand.PolicyCommand policy ->
+                policies.apply(policy, this::findRepair, layout.getState().isHandingOver());
             case MetadataCommand.Create create -> createRepair(create);
             case MetadataCommand.Apply(long id, long maxTaintedRequests) ->
                 updateRepair(id, repair -> switch (repair.state()) {

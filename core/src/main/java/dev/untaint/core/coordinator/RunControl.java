@@ -51,6 +51,7 @@ final class RunControl {
     private @Nullable Stamp attempt;
     private long round = 1;
     private long roundStartMillis;
+    private long refreshMillis = PLAN_REFRESH_MILLIS;
     private long previousRoundMillis = Long.MAX_VALUE;
     private long convergenceMillis;
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
@@ -66,6 +67,11 @@ final class RunControl {
 
     ControlMessage.RunSetup getSetup() {
         return setup;
+    }
+
+    /** Sets the least time between the starts of two rounds of a run that only traces. */
+    void setRefreshMillis(long refreshMillis) {
+        this.refreshMillis = refreshMillis;
     }
 
     RunPhase getPhase() {
@@ -133,7 +139,7 @@ final class RunControl {
                     || convergenceMillis >= MAX_CONVERGENCE_MILLIS;
             previousRoundMillis = elapsedMillis;
             startRound(converged ? RunPhase.FENCE : RunPhase.STAGE, converged ? createStamp.get() : null, nowMillis);
-        } else if (applying || elapsedMillis >= PLAN_REFRESH_MILLIS) {
+        } else if (applying || elapsedMillis >= refreshMillis) {
             startRound(applying ? RunPhase.STAGE : RunPhase.TRACE, null, nowMillis);
         }
     }

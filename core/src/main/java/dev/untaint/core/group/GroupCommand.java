@@ -8,6 +8,7 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Policy;
 
 /** An entry of a log group's replicated log. */
 sealed interface GroupCommand {
@@ -58,4 +59,7 @@ sealed interface GroupCommand {
 
     @Tag(33)
     record AddCopy(ControlMessage.CopyReply reply) implements LayoutCommand {}
+
+    @Tag(20)
+    record SavePolicy(Policy policy) implements GroupCommand {}
 }

@@ -33,6 +33,7 @@ final class GroupLeader {
     private final RepairParticipant participant;
     private final CopySource copySource;
     private final CopyTarget copyTarget;
+    private final PolicyParticipant policy;
     private final List<Consumer<Boolean>> barriers = new ArrayList<>();
     private @Nullable History sessionsHistory;
     private long proposedLayoutSequence;
@@ -46,6 +47,7 @@ final class GroupLeader {
         participant = new RepairParticipant(term, sessions.values());
         copySource = new CopySource(term, sessions);
         copyTarget = new CopyTarget(term);
+        policy = new PolicyParticipant(term, sessions.values(), participant.getRuns());
         addSessions();
     }
 
@@ -95,6 +97,7 @@ final class GroupLeader {
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
             case StreamMessage.KeysDrained drained -> copySource.onKeysDrained(shardId, drained);
+            case StreamMessage.PolicyRequest request -> policy.onRequest(shardId, request);
             case StreamMessage.ShardStatus status -> {
                 if (session.onStatus(status)) {
                     reconcileIfActive();
@@ -107,6 +110,7 @@ final class GroupLeader {
         switch (message) {
             case ControlMessage.GroupDirective directive -> {
                 if (participant.onDirective(directive)) {
+                    policy.onDirective(directive.policy());
                     followLayout(directive.layout());
                     coordinatorNodeId = senderNodeId;
                     directiveMillis = term.node.getMonotonicMillis();
@@ -128,6 +132,7 @@ final class GroupLeader {
             }
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
+            case ControlMessage.FootprintMessage footprints -> policy.onMessage(senderNodeId, footprints);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
     }
@@ -152,13 +157,14 @@ final class GroupLeader {
         copySource.reconcile();
         participant.reconcile();
         copyTarget.reconcile(participant.isActive());
+        policy.reconcile();
         sendReport();
     }
 
     /** Sends a report at once if it lets the coordinator take its next step, and otherwise periodically. */
     private void sendReport() {
         long now = term.node.getMonotonicMillis();
-        ControlMessage.GroupReport report = participant.createReport(copyTarget.createReport());
+        ControlMessage.GroupReport report = participant.createReport(copyTarget.createReport(), policy.createReport());
         List<Object> decisiveState = new ArrayList<>();
         decisiveState.add(report.layout().progress());
         decisiveState.add(Objects.requireNonNullElse(report.prepared(), Stamp.ZERO));
@@ -166,6 +172,9 @@ final class GroupLeader {
                 report.finish().activity().waitingFor().isEmpty()
                         ? report.finish().epoch()
                         : 0);
+        decisiveState.add(
+                report.policy().laggingShards().isEmpty() ? report.policy().version() : 0);
+        decisiveState.add(report.policy().activeRepairIds());
         for (ControlMessage.RunReport run : report.runs()) {
             if (run.settledRound() > 0) {
                 decisiveState.add(List.of(

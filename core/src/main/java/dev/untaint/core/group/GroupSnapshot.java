@@ -3,6 +3,7 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Policy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,19 @@ public record GroupSnapshot(
         List<MemberBatch> savedMembers,
         long expiredOffset,
         long expiredBeforeMillis,
-        GroupLayoutSnapshot layout) {
+        GroupLayoutSnapshot layout,
+        Policy policy) {
     public static final GroupSnapshot EMPTY = new GroupSnapshot(
-            List.of(), List.of(), List.of(), null, Stamp.ZERO, List.of(), 0, 0, GroupLayoutSnapshot.EMPTY);
+            List.of(),
+            List.of(),
+            List.of(),
+            null,
+            Stamp.ZERO,
+            List.of(),
+            0,
+            0,
+            GroupLayoutSnapshot.EMPTY,
+            Policy.EMPTY);
 
     public GroupSnapshot withCommitted(List<PreparedRepair> repairs) {
         return new GroupSnapshot(
@@ -36,6 +47,7 @@ public record GroupSnapshot(
                 savedMembers,
                 expiredOffset,
                 expiredBeforeMillis,
-                layout);
+                layout,
+                policy);
     }
 }

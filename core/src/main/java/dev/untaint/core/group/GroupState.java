@@ -8,6 +8,7 @@ import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ final class GroupState {
     private Stamp savedRunId;
     private long expiredOffset;
     private long expiredBeforeMillis;
+    private Policy policy;
 
     GroupState(int group, Topology topology, GroupSnapshot snapshot, HistoryWriter history) {
         this.history = history;
@@ -43,6 +45,7 @@ final class GroupState {
         expiredOffset = snapshot.expiredOffset();
         expiredBeforeMillis = snapshot.expiredBeforeMillis();
         layout = new GroupLayout(group, topology, snapshot.layout(), this, history);
+        policy = snapshot.policy();
     }
 
     GroupSnapshot createSnapshot() {
@@ -55,7 +58,8 @@ final class GroupState {
                 List.copyOf(savedMembers),
                 expiredOffset,
                 expiredBeforeMillis,
-                layout.createSnapshot());
+                layout.createSnapshot(),
+                policy);
     }
 
     void apply(GroupCommand command) {
@@ -86,6 +90,7 @@ final class GroupState {
             }
             case GroupCommand.Expire expiry -> applyExpiry(expiry);
             case GroupCommand.LayoutCommand layoutCommand -> layout.apply(layoutCommand);
+            case GroupCommand.SavePolicy(Policy next) -> policy = next.version() > policy.version() ? next : policy;
             case GroupCommand.Barrier _ -> {}
         }
     }
@@ -234,5 +239,9 @@ final class GroupState {
 
     long getExpiredBeforeMillis() {
         return expiredBeforeMillis;
+    }
+
+    Policy getPolicy() {
+        return policy;
     }
 }

@@ -23,7 +23,8 @@ final class RepairParticipant {
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
-    private GroupDirective directive = new GroupDirective(Stamp.ZERO, null, List.of(), 0, 0, LayoutState.INITIAL);
+    private GroupDirective directive = new GroupDirective(
+            Stamp.ZERO, null, List.of(), 0, 0, LayoutState.INITIAL, ControlMessage.PolicyDirective.EMPTY);
 
     /** The run whose tracer fills the feeds. It outlives its entry in {@link #runs} once it is prepared. */
     private Stamp feedRunId = Stamp.ZERO;
@@ -167,14 +168,15 @@ final class RepairParticipant {
         }
     }
 
-    ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout) {
+    ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout, ControlMessage.PolicyReport policy) {
         PreparedRepair prepared = term.state.getPrepared();
         return new ControlMessage.GroupReport(
                 term.createStamp(),
                 runs.values().stream().map(run -> run.createReport(sessions)).toList(),
                 prepared == null ? null : prepared.attempt(),
                 createFinishReport(),
-                layout);
+                layout,
+                policy);
     }
 
     private ControlMessage.FinishReport createFinishReport() {

@@ -48,6 +48,10 @@ final class ShardSession {
         return feed;
     }
 
+    StreamMessage.PolicyStatus getPolicyStatus() {
+        return status == null ? StreamMessage.PolicyStatus.EMPTY : status.policy();
+    }
+
     void discardFeed() {
         feed = null;
     }
@@ -115,10 +119,12 @@ final class ShardSession {
                 || layout.drain() != null
                 || status == null
                 || status.fence() != null
-                || status.loadedEpoch() < epoch;
+                || status.loadedEpoch() < epoch
+                || status.policy().version() < term.state.getPolicy().version();
         if (fenceChanged
                 || directive == null
                 || directive.epoch() != epoch
+                || directive.policy().version() != term.state.getPolicy().version()
                 || !layout.equals(directive.layout())
                 || !Objects.equals(feedState, directive.feed())
                 || now - directiveMillis >= (repairActive || lagging ? ACTIVE_RESEND_MILLIS : IDLE_RESEND_MILLIS)) {
@@ -129,7 +135,8 @@ final class ShardSession {
                     term.state.getCommitsAfter(state.summary().finishedEpoch()),
                     fence,
                     feedState,
-                    layout);
+                    layout,
+                    term.state.getPolicy());
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

@@ -3,9 +3,12 @@ package dev.untaint.core.message;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.resubmission.Footprint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,8 @@ public sealed interface ControlMessage extends Message {
             List<RunDirective> runs,
             long expireBeforeMillis,
             int obsoleteEpoch,
-            LayoutState layout)
+            LayoutState layout,
+            PolicyDirective policy)
             implements ControlMessage {}
 
     /** {@code done} is false while the coordinator waits for the shards. */
@@ -74,7 +78,12 @@ public sealed interface ControlMessage extends Message {
      */
     @Tag(34)
     record GroupReport(
-            Stamp stamp, List<RunReport> runs, @Nullable Stamp prepared, FinishReport finish, LayoutReport layout)
+            Stamp stamp,
+            List<RunReport> runs,
+            @Nullable Stamp prepared,
+            FinishReport finish,
+            LayoutReport layout,
+            PolicyReport policy)
             implements ControlMessage {}
 
     /**
@@ -137,4 +146,37 @@ public sealed interface ControlMessage extends Message {
     /** {@code timeMillis} is the source's cluster time. */
     @Tag(51)
     record CopyReply(long transferId, long pageIndex, long timeMillis, CopyPage page) implements ControlMessage {}
+
+    record PolicyDirective(Policy policy, List<Watch> watches) {
+        public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of());
+    }
+
+    /** Asks whether {@code principal} has sent a command after {@code afterMillis}. */
+    record Watch(long repairId, String principal, long afterMillis) {}
+
+    /**
+     * How far a group follows the policy.
+     *
+     * @param version that of the policy in the group's log
+     * @param laggingShards those that may serve without it
+     * @param activeRepairIds the watches that have found a command
+     */
+    record PolicyReport(
+            long version,
+            List<String> laggingShards,
+            long heldEffects,
+            ResubmissionProgress resubmission,
+            List<String> resubmittingShards,
+            List<Long> activeRepairIds) {}
+
+    /** A message between groups that plan a resubmission. */
+    sealed interface FootprintMessage extends ControlMessage {}
+
+    /** Asks what undone requests did in the receiver's streams, for a page of candidates of {@code shardId}. */
+    @Tag(56)
+    record DescribeRequests(Stamp id, int shardId, int epoch, long[] requestIds) implements FootprintMessage {}
+
+    @Tag(57)
+    record Footprints(Stamp id, int shardId, List<Footprint> footprints, long expiredBeforeMillis)
+            implements FootprintMessage {}
 }

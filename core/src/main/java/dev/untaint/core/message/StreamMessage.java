@@ -5,8 +5,12 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Policy;
+import dev.untaint.core.resubmission.Candidate;
+import dev.untaint.core.resubmission.FieldWrites;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +114,8 @@ public sealed interface StreamMessage extends Message {
             List<Commit> commits,
             @Nullable Stamp fence,
             @Nullable Feed feed,
-            ShardLayout layout)
+            ShardLayout layout,
+            Policy policy)
             implements FromGroup {}
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
@@ -146,7 +151,8 @@ public sealed interface StreamMessage extends Message {
             long feedChunkCount,
             int loadedEpoch,
             long repairProgress,
-            String problem)
+            String problem,
+            PolicyStatus policy)
             implements FromShard {}
 
     /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */
@@ -178,4 +184,37 @@ public sealed interface StreamMessage extends Message {
     /** The shard is not part of the layout yet. If {@code canPrefetch}, it may fetch the copy that is made for it. */
     @Tag(22)
     record StreamPending(long term, boolean canPrefetch) implements FromGroup {}
+
+    /** {@code resubmission} is durable, and present once the shard has made progress with the running one. */
+    record PolicyStatus(
+            long version, long heldEffects, @Nullable ResubmissionProgress resubmission) {
+        public static final PolicyStatus EMPTY = new PolicyStatus(0, 0, null);
+    }
+
+    /** A question that only a {@link Policy} causes. It is repeated until it is answered. */
+    sealed interface PolicyRequest extends FromShard {}
+
+    sealed interface PolicyReply extends FromGroup {}
+
+    /** Asks which of the requests, whose emitting steps are durable, a contained principal has tainted. */
+    @Tag(24)
+    record HoldCheck(long checkId, long policyVersion, long[] requestIds) implements PolicyRequest {}
+
+    @Tag(25)
+    record HoldVerdict(long checkId, long[] taintedRequestIds) implements PolicyReply {}
+
+    /** Asks for the next members of the repair of {@code epoch}, judged by the repairs up to {@code shardEpoch}. */
+    @Tag(26)
+    record FetchCandidates(long fetchId, int epoch, int shardEpoch, long afterPosition) implements PolicyRequest {}
+
+    /** {@code lastPosition} is {@link ResubmissionProgress#END} on the last page. */
+    @Tag(27)
+    record CandidatePage(long fetchId, List<Candidate> candidates, long lastPosition) implements PolicyReply {}
+
+    /** Asks for the writes to {@code keys}, at least up to {@code position}, that survive in {@code epoch}. */
+    @Tag(28)
+    record KeyWritesLookup(long lookupId, int epoch, long position, List<String> keys) implements PolicyRequest {}
+
+    @Tag(29)
+    record KeyWritesResult(long lookupId, List<List<FieldWrites>> writesByKey) implements PolicyReply {}
 }

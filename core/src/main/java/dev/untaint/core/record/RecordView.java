@@ -33,6 +33,7 @@ public final class RecordView {
     private final ByteSlice handler = new ByteSlice();
     private final ByteSlice input = new ByteSlice();
     private @Nullable StreamRecord otherRecord;
+    private @Nullable Rerun rerun;
     private int header;
     private int epoch;
     private int opCount;
@@ -100,6 +101,11 @@ public final class RecordView {
         return hasFlag(HAS_DUE_TIME);
     }
 
+    /** Returns whether the record is the first step of a root call. */
+    public boolean hasInput() {
+        return hasFlag(HAS_INPUT);
+    }
+
     /** Returns the epoch of a step or of a repair's record, else 0. */
     public int getEpoch() {
         return epoch;
@@ -129,7 +135,7 @@ public final class RecordView {
     }
 
     public RequestInfo decodeRequest() {
-        return new RequestInfo(requestId, parentId, principal.toString(), getTraceId());
+        return new RequestInfo(requestId, parentId, principal.toString(), getTraceId(), rerun);
     }
 
     public int getOpCount() {
@@ -177,6 +183,11 @@ public final class RecordView {
         }
         requestId = reader.readFixedLong();
         parentId = hasFlag(HAS_PARENT) ? requestId - reader.readSigned() : Ids.NONE;
+        rerun = null;
+        if (hasFlag(HAS_PARENT) && parentId == requestId) {
+            rerun = StreamRecordCodec.RERUN_CODEC.read(reader);
+            parentId = requestId - reader.readSigned();
+        }
         if (hasFlag(HAS_TRACE)) {
             traceHigh = reader.readFixedLong();
             traceLow = reader.readFixedLong();

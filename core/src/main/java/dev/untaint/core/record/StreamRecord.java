@@ -89,5 +89,33 @@ public sealed interface StreamRecord {
     @Tag(30)
     record BaseEntries(List<byte[]> keys, List<byte[]> values) implements StreamRecord {}
 
+    /** The shard's new progress, and the request whose skipping or end led to it. */
+    @Tag(20)
+    record Resubmitted(
+            ResubmissionProgress progress, @Nullable ResubmissionResult result) implements RepairRecord {
+        @Override
+        public int epoch() {
+            return progress.epoch();
+        }
+    }
+
+    /**
+     * A resubmitted request, or its descendant, left out a write or an effect.
+     *
+     * @param name the field, or the effect type
+     * @param effectId {@link Ids#NONE} for a write
+     */
+    @Tag(21)
+    record Withheld(
+            int epoch,
+            long originalId,
+            long requestId,
+            String key,
+            WithheldKind kind,
+            String name,
+            long effectId,
+            byte[] payload)
+            implements RepairRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -18,6 +18,7 @@ import java.util.List;
  * step:        | 1 | outcome + 1, or 0 (3) | due time | input | trace | parent |   one byte, the last four are flags
  *              request id (8 bytes), [id - parent id], [trace id (16 bytes)], time - the id's time, [time - due time],
  *              epoch, principal, call path, key, handler, [input], operations
+ *              With a rerun, [id - parent id] is replaced by: 0, the rerun, id - parent id.
  * compensated: 7, epoch, changed field total, key, changes as puts
  * </pre>
  */
@@ -29,6 +30,8 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
     static final int HAS_DUE_TIME = 8;
     static final int OUTCOME_SHIFT = 4;
     static final int COMPENSATED_TAG = 7;
+
+    static final Codec<Rerun> RERUN_CODEC = Codecs.get(Rerun.class);
 
     private static final Codec<StreamRecord> DERIVED = Codecs.get(StreamRecord.class);
 
@@ -61,6 +64,10 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
         int header = createHeader(step);
         writer.writeByte(header);
         writer.writeFixedLong(request.id());
+        if (request.rerun() != null) {
+            writer.writeSigned(0);
+            RERUN_CODEC.write(writer, request.rerun());
+        }
         if ((header & HAS_PARENT) != 0) {
             writer.writeSigned(request.id() - request.parentId());
         }
@@ -85,7 +92,7 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
 
     private static int createHeader(Step step) {
         return STEP
-                | (step.request().parentId() == Ids.NONE ? 0 : HAS_PARENT)
+                | (step.request().parentId() == Ids.NONE && step.request().rerun() == null ? 0 : HAS_PARENT)
                 | (step.request().traceId().equals(TraceId.NONE) ? 0 : HAS_TRACE)
                 | (step.input() == null ? 0 : HAS_INPUT)
                 | (step.childDueMillis() == 0 ? 0 : HAS_DUE_TIME)

@@ -34,6 +34,7 @@ final class ActiveStep implements StepContext {
     private final long timeMillis;
     private final List<CallOutput> callOutputs;
     private final boolean needsConfirmations;
+    private final @Nullable RerunGuard guard;
     private final List<Op> ops = new ArrayList<>(4);
 
     private @Nullable Map<String, OwnWrite> ownWrites;
@@ -56,6 +57,7 @@ final class ActiveStep implements StepContext {
         timeMillis = context.clusterClock.getMillis(nowMillis);
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
         callOutputs = call.callOutputs;
+        guard = call.guard;
         needsConfirmations = !call.queryHandler && call.unconfirmedCalleeCount > 0;
     }
 
@@ -128,7 +130,10 @@ final class ActiveStep implements StepContext {
 
     @Override
     public void put(String field, Value value) {
-        runCommandOp(() -> addWrite(new Op.Put(field, readValue(field), value), 0));
+        runCommandOp(() -> {
+            Op.Put put = new Op.Put(field, readValue(field), value);
+            return guard == null || guard.allowsPut(field) ? addWrite(put, 0) : countOp(put, field.length());
+        });
     }
 
     @Override
@@ -172,7 +177,8 @@ final class ActiveStep implements StepContext {
         return runCommandOp(() -> {
                     limits.checkInput("payload", payload);
                     Op.Emit op = new Op.Emit(createId(delayMillis), type, payload, delayMillis);
-                    return addOp(op, (long) type.length() + payload.length);
+                    long bytes = (long) type.length() + payload.length;
+                    return guard == null || guard.allowsEmit(op) ? addOp(op, bytes) : countOp(op, bytes);
                 })
                 .effectId();
     }
@@ -271,9 +277,18 @@ final class ActiveStep implements StepContext {
     }
 
     private <T extends Op> T addOp(T op, long bytes) {
+        ops.add(countOp(op, bytes));
+        if (guard != null) {
+            guard.onOp(op);
+        }
+        return op;
+    }
+
+    /** An op that is withheld takes room in the log, too. */
+    private <T extends Op> T countOp(T op, long bytes) {
         recordBytes += OP_OVERHEAD_BYTES + bytes;
         Limits.check("step record", recordBytes, "max_step_bytes", Limits.MAX_STEP_BYTES);
-        ops.add(op);
+
         return op;
     }
 }

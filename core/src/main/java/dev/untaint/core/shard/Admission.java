@@ -85,6 +85,9 @@ final class Admission {
             session.calls.redirect(call, context.topology.followSplits(context.info.id(), call.key));
         } else if (session.handover.holdsCall(call)) {
             parked.add(call);
+        } else if (session.policy.refusesCall(call)) {
+            context.count(Counter.REQUESTS_CONTAINED);
+            session.calls.abort(call, Outcome.PRINCIPAL_CONTAINED, "an administrator has contained the principal");
         } else if (!call.query && session.repair.isHoldingCommands()) {
             session.holds.beginHold(call, nowMillis);
             parked.add(call);
@@ -113,7 +116,9 @@ final class Admission {
         KeyState key = session.cache.getState(call.key);
         if (key.locked) {
             key.lockWaiters.add(call);
-        } else if (!session.repair.compensate(key) || !assignId(call, nowMillis)) {
+        } else if (!session.repair.compensate(key)
+                || !RerunGuard.prepareStep(session, context, call)
+                || !assignId(call, nowMillis)) {
             parked.add(call);
         } else {
             key.locked = true;

@@ -56,6 +56,9 @@ final class Call {
 
     @Nullable ActiveStep step;
 
+    /** Present from the first step of a command handler in a resubmitted request. */
+    @Nullable RerunGuard guard;
+
     int stepCount;
     List<CallOutput> callOutputs = List.of();
 

@@ -4,6 +4,7 @@ package dev.untaint.core.shard;
 public enum Counter {
     REQUESTS_ADMITTED,
     REQUESTS_OVERLOADED,
+    REQUESTS_CONTAINED,
     REQUESTS_FORWARDED,
     CALLS,
     CALLS_TIMED_OUT,

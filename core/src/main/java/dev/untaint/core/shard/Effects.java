@@ -34,14 +34,17 @@ final class Effects {
 
     private static final class Entry {
         final String key;
+        final StoredEffect stored;
         final Op.Emit emit;
         State state = State.NOT_ATTEMPTED;
         long dueMillis;
         int failureCount;
+        long clearedPolicyVersion;
 
         @Nullable Runnable onAttemptEnded;
 
         Entry(StoredEffect effect) {
+            stored = effect;
             key = effect.key();
             emit = effect.emit();
             dueMillis = Ids.getTimeMillis(emit.effectId()) + emit.delayMillis();
@@ -107,6 +110,7 @@ final class Effects {
 
     /** Ends the hold of a drain, and forgets the effects of the keys that the shard has given up. */
     void releaseHeldEffects() {
+        session.policy.effectHolds.releaseAll();
         waiting.addAll(held);
         held.clear();
         waiting.removeIf(entry -> {
@@ -145,6 +149,7 @@ final class Effects {
         Entry entry = entries.remove(effectId);
         if (entry != null) {
             payloadBytes -= entry.emit.payload().length;
+            session.policy.effectHolds.remove(effectId);
         }
     }
 
@@ -164,6 +169,12 @@ final class Effects {
                 remove(effectId);
             } else if (session.handover.isDraining(entry.key)) {
                 held.add(entry);
+            } else if (entries.containsKey(effectId)
+                    && session.policy.effectHolds.needsCheck(entry.clearedPolicyVersion)) {
+                session.policy.effectHolds.add(entry.stored, version -> {
+                    entry.clearedPolicyVersion = version;
+                    waiting.add(entry);
+                });
             } else if (entries.containsKey(effectId) && !session.repair.isMemberEffect(effectId)) {
                 long position = entry.state == State.NOT_ATTEMPTED
                         ? session.stream.append(new StreamRecord.EffectAttempted(effectId))

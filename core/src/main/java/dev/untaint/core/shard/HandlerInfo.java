@@ -5,5 +5,6 @@ package dev.untaint.core.shard;
  *
  * @param query the handler only reads, and calls only query handlers
  * @param exposed clients may call it
+ * @param resubmittable an undone request of it may run again
  */
-public record HandlerInfo(boolean query, boolean exposed) {}
+public record HandlerInfo(boolean query, boolean exposed, boolean resubmittable) {}

@@ -219,6 +219,9 @@ final class Outbox {
             context.count(outcome == Outcome.REQUEST_UNDONE ? Counter.CHILDREN_DROPPED : Counter.CHILDREN_FAILED);
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(childId, outcome));
+        if (entry.child.isResubmitted()) {
+            session.policy.resubmitter.onEnded(entry.child, entry.send, outcome);
+        }
         session.stream.runWhenDurable(position, () -> entry.route.unsettled.remove(entry));
         deliverDueEntries(route);
     }

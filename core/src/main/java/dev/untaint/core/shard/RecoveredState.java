@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.core.store.StoredEffect;
@@ -20,7 +21,8 @@ record RecoveredState(
         Map<Long, StoredEffect> effects,
         Set<Long> attemptedEffectIds,
         Map<Long, StoredMarker> markers,
-        Map<Long, Long> watermarks) {
+        Map<Long, Long> watermarks,
+        ResubmissionProgress resubmission) {
 
     static RecoveredState read(Store store) {
         Map<Long, Long> repair = readTable(store, Table.REPAIR, StoreLayout.NUMBER_CODEC::decode);
@@ -32,7 +34,9 @@ record RecoveredState(
                 readTable(store, Table.EFFECT, StoredEffect.CODEC::decode),
                 readTable(store, Table.ATTEMPT, value -> value).keySet(),
                 readTable(store, Table.MARKER, StoredMarker.CODEC::decode),
-                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode));
+                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
+                readTable(store, Table.RESUBMISSION, StoreLayout.PROGRESS_CODEC::decode)
+                        .getOrDefault(0L, ResubmissionProgress.createEmpty(0)));
     }
 
     private static <T> Map<Long, T> readTable(Store store, Table table, Function<byte[], T> decoder) {

@@ -120,6 +120,7 @@ final class RepairFollower {
             feed = new StagedFeed(context.code);
         }
         directive = next;
+        session.policy.onPolicy(next.policy());
         advance();
     }
 
@@ -208,7 +209,7 @@ final class RepairFollower {
         }
     }
 
-    private void scheduleStatus() {
+    void scheduleStatus() {
         if (!statusScheduled) {
             statusScheduled = true;
             session.schedule(0, this::sendStatus);
@@ -227,6 +228,7 @@ final class RepairFollower {
                 feed.getChunkCount(),
                 loadedEpoch,
                 progress + session.recovery.getPageCount(),
-                problem.isEmpty() ? feed.getProblem() : problem));
+                problem.isEmpty() ? feed.getProblem() : problem,
+                session.policy.reportStatus()));
     }
 }

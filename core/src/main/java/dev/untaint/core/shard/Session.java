@@ -42,6 +42,7 @@ final class Session {
     final RepairFollower repair;
     final HoldStatistics holds;
     final KeyHandover handover;
+    final PolicyFollower policy;
 
     private final ShardContext context;
     private final Consumer<RuntimeException> onCorruption;
@@ -74,6 +75,7 @@ final class Session {
         repair = new RepairFollower(this, context);
         holds = new HoldStatistics(context);
         handover = new KeyHandover(this, context);
+        policy = new PolicyFollower(this, context);
     }
 
     /** {@code idFloorMillis} is the latest time that an id of another process may have. */
@@ -106,6 +108,7 @@ final class Session {
         outbox.restore(state);
         inbox.restore(state);
         effects.restore(state);
+        policy.resubmitter.restore(state);
         recovered = true;
         repair.restore(state);
     }
@@ -178,6 +181,7 @@ final class Session {
         effects.startAttempts();
         lookups.onTick(nowMillis);
         repair.onTick(nowMillis);
+        policy.onTick(nowMillis);
         stream.onTick(nowMillis);
     }
 

@@ -206,6 +206,7 @@ public final class Shard {
             }
             case StreamMessage.NotLeader(int leaderReplica)
             when context.group.isLeader(senderNodeId) -> session.stream.onLeaderLost(leaderReplica);
+            case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.policy.onMessage(reply);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
             case StreamMessage.LookupResult result when phase != Phase.RELEASING -> session.lookups.onResult(result);

@@ -31,7 +31,13 @@ final class StepRecorder {
             call.writePosition = Math.max(call.writePosition, step.key.lastStepPosition);
         }
         if (!call.query) {
-            commitCommandStep(step, outcome == null || outcome == Outcome.OK ? ops : getObservations(step), outcome);
+            boolean failed = outcome != null && outcome != Outcome.OK;
+            commitCommandStep(step, failed ? getObservations(step) : ops, outcome);
+            if (call.guard != null) {
+                call.guard
+                        .takeRecords(failed)
+                        .forEach(record -> call.writePosition = session.stream.appendAttached(record));
+            }
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= session.repair.isUnderRepair(call.key, ops);
             session.queryBuffer.add(new QueryRead(
@@ -53,7 +59,7 @@ final class StepRecorder {
         if (ops.isEmpty() && !marker && !rootBoundary) {
             return;
         }
-        long position = session.stream.append(new StreamRecord.Step(
+        var record = new StreamRecord.Step(
                 call.request,
                 call.path,
                 call.key,
@@ -63,7 +69,9 @@ final class StepRecorder {
                 ops,
                 first && trackingEnabled ? call.input : null,
                 marker ? call.childDueMillis : 0,
-                call.isRoot() ? outcome : null));
+                call.isRoot() ? outcome : null);
+        long position = session.stream.append(record);
+        session.policy.writeGuards.onStep(record, position);
         // Nothing depends on a record that holds only the outcome, so the response does not wait for it.
         if (first || !ops.isEmpty()) {
             call.readPosition = position;
@@ -79,7 +87,9 @@ final class StepRecorder {
                     step.key.lastStepPosition = position;
                 }
                 case Op.Send send -> session.outbox.add(new StoredSend(call.request, call.epoch, send), position);
-                case Op.Emit emit -> session.effects.add(new StoredEffect(call.key, emit), position);
+                case Op.Emit emit ->
+                    session.effects.add(
+                            new StoredEffect(call.key, call.request.id(), call.request.principal(), emit), position);
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {
                     continue;
                 }

@@ -75,8 +75,17 @@ final class StreamWriter {
 
     /** Returns the position of {@code record}. */
     long append(StreamRecord record) {
+        return append(record, MAX_BATCH_BYTES);
+    }
+
+    /** Like {@link #append}, but a crash keeps or loses {@code record} together with the one just appended. */
+    long appendAttached(StreamRecord record) {
+        return append(record, Integer.MAX_VALUE);
+    }
+
+    private long append(StreamRecord record, int maxBatchBytes) {
         RecordBatch batch = unsent.peekLast();
-        if (batch == null || batch.encoded.size() >= MAX_BATCH_BYTES) {
+        if (batch == null || batch.encoded.size() >= maxBatchBytes) {
             flush();
             batch = new RecordBatch(lastPosition + 1);
             unsent.add(batch);

@@ -4,7 +4,9 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.nio.charset.StandardCharsets;
@@ -22,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreLayout {
     /** Changes whenever the layout does. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     public static final Codec<Long> NUMBER_CODEC = Codecs.get(Long.class);
+    public static final Codec<ResubmissionProgress> PROGRESS_CODEC = Codecs.get(ResubmissionProgress.class);
 
     /** The last activated epoch. */
     public static final long REPAIR_EPOCH = 0;
@@ -39,13 +42,17 @@ public final class StoreLayout {
     public static void forEachMutation(long position, StreamRecord record, Consumer<Mutation> sink) {
         switch (record) {
             case StreamRecord.Step step -> addStep(position, step, sink);
-            case StreamRecord.QueryBatch _ -> {}
+
             case StreamRecord.BaseEntries entries -> {
                 for (int index = 0; index < entries.keys().size(); index++) {
                     sink.accept(new Mutation(
                             entries.keys().get(index), entries.values().get(index)));
                 }
             }
+            case StreamRecord.QueryBatch _, StreamRecord.Withheld _ -> {}
+            case StreamRecord.Resubmitted resubmitted ->
+                sink.accept(
+                        new Mutation(Table.RESUBMISSION.createKey(0), PROGRESS_CODEC.encode(resubmitted.progress())));
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.MarkersExpired expired -> {
                 sink.accept(createNumber(Table.WATERMARK, expired.senderShardId(), expired.watermarkMillis()));
@@ -106,8 +113,12 @@ public final class StoreLayout {
     }
 
     private static void addStep(long position, StreamRecord.Step step, Consumer<Mutation> sink) {
-        if (step.childDueMillis() != 0) {
-            byte[] marker = StoredMarker.CODEC.encode(new StoredMarker(step.childDueMillis(), step.outcome()));
+        // A resubmitted request has no delay. Its outcome is reported, so its last step updates the marker.
+        long dueMillis = step.outcome() != null && step.request().isResubmitted()
+                ? Ids.getTimeMillis(step.request().id())
+                : step.childDueMillis();
+        if (dueMillis != 0) {
+            byte[] marker = StoredMarker.CODEC.encode(new StoredMarker(dueMillis, step.outcome()));
             sink.accept(new Mutation(Table.MARKER.createKey(step.request().id()), marker));
         }
         for (Op op : step.ops()) {
@@ -121,7 +132,11 @@ public final class StoreLayout {
                 case Op.Emit emit ->
                     sink.accept(new Mutation(
                             Table.EFFECT.createKey(emit.effectId()),
-                            StoredEffect.CODEC.encode(new StoredEffect(step.key(), emit))));
+                            StoredEffect.CODEC.encode(new StoredEffect(
+                                    step.key(),
+                                    step.request().id(),
+                                    step.request().principal(),
+                                    emit))));
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
             }
         }

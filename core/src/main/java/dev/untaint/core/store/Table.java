@@ -17,7 +17,9 @@ public enum Table {
     /** By sender shard id: the watermark, as a number. */
     WATERMARK('W'),
     /** By one of the {@code REPAIR_} constants of {@link StoreLayout}: a number. */
-    REPAIR('R');
+    REPAIR('R'),
+    /** One entry, with id 0: the progress of the last resubmission. */
+    RESUBMISSION('U');
 
     private final byte tag;
 

@@ -12,6 +12,7 @@ import dev.untaint.core.message.StreamMessage.Feed;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Policy;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.StoreLayout;
 import java.util.ArrayList;
@@ -69,6 +70,8 @@ final class FakeGroup {
             case StreamMessage.Fetch fetch ->
                 send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch), StreamMessage.CopiedBase.NONE));
             case StreamMessage.ShardStatus status -> statuses.add(status);
+            case StreamMessage.PolicyRequest request ->
+                throw new IllegalStateException("no policy explains " + request);
             case StreamMessage.Lookup lookup -> {
                 lookups.add(lookup);
                 if (answersLookups) {
@@ -147,7 +150,14 @@ final class FakeGroup {
     StreamMessage.ShardDirective createDirective() {
         stamp = stamp.next();
         return new StreamMessage.ShardDirective(
-                stamp, writerEpoch, commits.size(), commits, fence, feed, StreamMessage.ShardLayout.INITIAL);
+                stamp,
+                writerEpoch,
+                commits.size(),
+                commits,
+                fence,
+                feed,
+                StreamMessage.ShardLayout.INITIAL,
+                Policy.EMPTY);
     }
 
     void send(Message message) {

@@ -45,7 +45,9 @@ final class FakeService implements ServiceCode {
 
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
-        return handlers.containsKey(name) ? new HandlerInfo(name.startsWith("query"), !name.equals("internal")) : null;
+        return handlers.containsKey(name)
+                ? new HandlerInfo(name.startsWith("query"), !name.equals("internal"), false)
+                : null;
     }
 
     @Override

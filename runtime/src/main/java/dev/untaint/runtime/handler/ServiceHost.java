@@ -34,7 +34,9 @@ public final class ServiceHost implements ServiceCode {
         service.handlers().forEach((name, definition) -> {
             JsonCodec.prepare(definition.ref().inputType());
             boolean exposed = definition.options().contains(HandlerOption.PUBLIC);
-            handlerInfos.put(name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed));
+            boolean resubmittable = definition.options().contains(HandlerOption.RESUBMITTABLE);
+            handlerInfos.put(
+                    name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
     }
 

@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 final class SnapshotFiles {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int HEADER_BYTES = 8;
 
     private SnapshotFiles() {}

@@ -9,6 +9,7 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.coordinator.Resubmission;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
@@ -156,6 +157,10 @@ public final class DurableState {
 
     public List<Repair> getRepairs() {
         return coordinator.listStatuses().stream().map(RepairStatus::repair).toList();
+    }
+
+    public List<Resubmission> getResubmissions() {
+        return coordinator.createSnapshot().policies().resubmissions();
     }
 
     /** Returns the number of committed repairs. */

@@ -11,7 +11,9 @@ public interface Invariant {
             new ExactnessInvariant(),
             new ExactlyOnceInvariant(),
             new AtomicVisibilityInvariant(),
-            new EffectInvariant());
+            new EffectInvariant(),
+            new ContainmentInvariant(),
+            new ResubmissionInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */
     String getPromise();

@@ -9,6 +9,7 @@ import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.Responder;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -24,7 +25,8 @@ public record RunRecord(
         List<ClientRequest> acknowledgedRequests,
         List<ClientRequest> finalReads,
         List<EffectSink.Delivery> deliveries,
-        Administrator administrator) {
+        Administrator administrator,
+        Responder responder) {
 
     DurableState getDurableState() {
         return cluster.getDurableState();

@@ -71,6 +71,10 @@ public final class Administrator {
         new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
     }
 
+    void submit(MetadataCommand command, Consumer<CommandResult> onResult) {
+        new Submission(_ -> command, onResult).run();
+    }
+
     /** Submits a command whose refusal is acceptable. */
     public void submitAfter(long delayMicros, MetadataCommand command) {
         events.schedule(delayMicros, new Submission(_ -> command, _ -> {}));

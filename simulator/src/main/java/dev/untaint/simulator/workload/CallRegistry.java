@@ -1,5 +1,6 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.Invocation;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -43,7 +44,9 @@ public final class CallRegistry {
     }
 
     public void onDurable(DurableRecord durable) {
-        if (durable.record() instanceof StreamRecord.Step step && !step.ops().isEmpty()) {
+        if (durable.record() instanceof StreamRecord.Step step
+                && !step.ops().isEmpty()
+                && !step.callPath().equals(Rerun.SENDER_PATH)) {
             Deque<ExecutedStep> steps =
                     unrecordedSteps.get(new CallId(step.request().id(), step.callPath()));
             if (steps == null || steps.isEmpty()) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Interprets the program of one call, step by step, and records what it observes. */
 final class ProgramExecution implements Execution {
+    private static final String UNUSED_FIELD = "unused";
+
     private final CallRegistry registry;
     private final SimulatedProcess process;
     private final Invocation invocation;
@@ -118,7 +120,13 @@ final class ProgramExecution implements Execution {
             byte[] input = registry.encode(child, List.of());
             step.send(child.target().service(), child.target().key(), child.getHandler(), input, delayMillis);
         } else if (instruction instanceof Instruction.Emit(EffectType type, long delayMillis)) {
+            if (invocation.request().rerun() != null) {
+                step.get(UNUSED_FIELD); // The emit may be withheld, and the step must still have a record.
+            }
             step.emit(type.name(), new byte[0], delayMillis);
+        } else if (instruction instanceof Instruction.Put put
+                && invocation.request().rerun() != null) {
+            executed.getAccesses().add(executeGuardedPut(put, step));
         } else if (instruction instanceof Instruction.FieldAccess access) {
             Object result = ExecutedStep.FAILED;
             try {
@@ -131,6 +139,15 @@ final class ProgramExecution implements Execution {
             }
         }
         return null;
+    }
+
+    /** A resubmitted request's put may be dropped. Reading the field back tells, and then counts as a get. */
+    private static ExecutedStep.Access executeGuardedPut(Instruction.Put put, StepContext step) {
+        step.put(put.field(), put.value());
+        Value value = step.get(put.field());
+        return value.equals(put.value())
+                ? new ExecutedStep.Access(put, ExecutedStep.WRITTEN)
+                : new ExecutedStep.Access(new Instruction.Get(put.field()), value);
     }
 
     private ExecutedStep getCurrentStep() {

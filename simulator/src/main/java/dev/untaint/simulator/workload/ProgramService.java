@@ -15,7 +15,7 @@ public record ProgramService(
         implements ServiceCode {
     @Override
     public HandlerInfo findHandler(String name) {
-        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true);
+        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, true);
     }
 
     @Override

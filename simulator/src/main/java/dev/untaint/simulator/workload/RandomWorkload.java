@@ -22,16 +22,19 @@ public final class RandomWorkload {
     private final EventQueue events;
     private final Clients clients;
     private final Administrator administrator;
+    private final Responder responder;
     private final List<ServiceKey> keys;
     private final ProgramGenerator generator;
     private final double forgeryProbability;
     private long endMicros;
 
-    public RandomWorkload(Cluster cluster, Clients clients, Administrator administrator, List<ServiceKey> keys) {
+    public RandomWorkload(
+            Cluster cluster, Clients clients, Administrator administrator, Responder responder, List<ServiceKey> keys) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.clients = clients;
         this.administrator = administrator;
+        this.responder = responder;
         this.keys = keys;
         generator = new ProgramGenerator(events, keys);
         forgeryProbability = events.getRandom().nextDouble(0.03, 0.4);
@@ -46,6 +49,11 @@ public final class RandomWorkload {
                 burstMicros = events.getRandom().nextLong(durationMicros);
             }
             events.schedule(burstMicros + events.drawMicros(0.1, 30), this::submitRequest);
+        }
+        for (String forger : FORGERS) {
+            if (events.drawBoolean(0.15)) {
+                events.schedule(events.getRandom().nextLong(durationMicros), () -> containTemporarily(forger));
+            }
         }
         for (int repair = events.getRandom().nextInt(MAX_REPAIRS); repair >= 0; repair--) {
             // One repair is always applied and never cancelled, so that no run is without one.
@@ -99,6 +107,9 @@ public final class RandomWorkload {
     private void createRepair(boolean isOptional) {
         boolean isApplied = !isOptional || events.drawBoolean(0.5);
         administrator.createRepair(drawSelector(), isApplied, repairId -> {
+            if (events.drawBoolean(0.5)) {
+                responder.resubmitWhenDone(repairId, events.drawElement(List.of(20, 500)));
+            }
             if (isOptional && events.drawBoolean(0.2)) {
                 submitLater(new MetadataCommand.Cancel(repairId, Administrator.CANCEL_REASON));
             }
@@ -106,6 +117,12 @@ public final class RandomWorkload {
                 submitLater(new MetadataCommand.Apply(repairId, events.drawBoolean(0.1) ? 3 : Long.MAX_VALUE));
             }
         });
+    }
+
+    private void containTemporarily(String principal) {
+        responder.containPrincipal(
+                principal,
+                () -> events.schedule(events.drawMicros(500, 10_000), () -> responder.liftContainment(principal)));
     }
 
     private void submitLater(MetadataCommand command) {

@@ -1,0 +1,121 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.coordinator.CommandResult.Accepted;
+import dev.untaint.core.coordinator.CommandResult.Conflict;
+import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Containment;
+import dev.untaint.core.repair.Policy;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated containments and resubmissions. It is a part of {@link MetadataState}, with the same rules. */
+public final class PolicyState {
+    /** Each containment holds its closure in the memory of every group's leader. */
+    private static final int MAX_CONTAINMENTS = 16;
+
+    /** The immutable state at a checkpoint. */
+    public record Snapshot(long version, List<Containment> containments, List<Resubmission> resubmissions) {
+        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
+    }
+
+    private final Map<String, Containment> containments = new TreeMap<>();
+    private final Map<Long, Resubmission> resubmissions = new TreeMap<>();
+    private Policy policy;
+
+    PolicyState(Snapshot snapshot) {
+        snapshot.containments.forEach(containment -> containments.put(containment.principal(), containment));
+        snapshot.resubmissions.forEach(resubmission -> resubmissions.put(resubmission.repairId(), resubmission));
+        policy = createPolicy(snapshot.version);
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(policy.version(), policy.containments(), List.copyOf(resubmissions.values()));
+    }
+
+    Policy getPolicy() {
+        return policy;
+    }
+
+    @Nullable Resubmission findResubmission(long repairId) {
+        return resubmissions.get(repairId);
+    }
+
+    @Nullable Resubmission findRunning() {
+        return resubmissions.values().stream()
+                .filter(resubmission -> resubmission.result() == null)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Each command is idempotent, and the version changes only with the policy. */
+    CommandResult apply(
+            MetadataCommand.PolicyCommand command, LongFunction<@Nullable Repair> findRepair, boolean handingOver) {
+        CommandResult result = new Accepted(0);
+        switch (command) {
+            case MetadataCommand.Contain contain -> result = addContainment(contain);
+            case MetadataCommand.Lift(String principal) -> containments.remove(principal);
+            case MetadataCommand.RecordUntraced(long id, String problem) ->
+                containments.replaceAll((principal, current) -> current.id() == id
+                        ? new Containment(id, principal, current.fromMillis(), current.createdMillis(), problem)
+                        : current);
+            case MetadataCommand.Resubmit resubmit ->
+                result = startResubmission(resubmit, findRepair.apply(resubmit.repairId()), handingOver);
+            case MetadataCommand.FinishResubmission(long id, ResubmissionProgress total) ->
+                resubmissions.computeIfPresent(
+                        id, (_, current) -> new Resubmission(id, current.epoch(), current.requestsPerSecond(), total));
+        }
+        if (!createPolicy(policy.version()).equals(policy)) {
+            policy = createPolicy(policy.version() + 1);
+        }
+        return result;
+    }
+
+    private CommandResult addContainment(MetadataCommand.Contain contain) {
+        Containment current = containments.get(contain.principal());
+        if (current == null && containments.size() >= MAX_CONTAINMENTS) {
+            return new Conflict(
+                    "the limit of " + MAX_CONTAINMENTS + " contained principals is reached; lift one first");
+        }
+        if (current == null || current.fromMillis() != contain.fromMillis() || !current.isTraced()) {
+            containments.put(
+                    contain.principal(),
+                    new Containment(
+                            policy.version() + 1, contain.principal(), contain.fromMillis(), contain.timeMillis(), ""));
+        }
+        return new Accepted(0);
+    }
+
+    private CommandResult startResubmission(
+            MetadataCommand.Resubmit resubmit, @Nullable Repair repair, boolean handingOver) {
+        long id = resubmit.repairId();
+        if (repair == null) {
+            return new CommandResult.NotFound("repair " + id + " does not exist");
+        }
+        if (!(repair.state() instanceof Repair.Done done)) {
+            return new Conflict("repair " + id + " is not done; only a finished repair can be resubmitted");
+        }
+        Resubmission current = resubmissions.get(id);
+        Resubmission running = findRunning();
+        if (current == null && running != null) {
+            return new Conflict("the resubmission of repair " + running.repairId() + " is still running");
+        }
+        if (current == null && handingOver) {
+            return new Conflict("a layout change is handing over; try again");
+        }
+        if (current == null || current.result() == null) {
+            resubmissions.put(id, new Resubmission(id, done.commit().epoch(), resubmit.requestsPerSecond(), null));
+        }
+        return new Accepted(id);
+    }
+
+    private Policy createPolicy(long version) {
+        Resubmission running = findRunning();
+        return new Policy(
+                version,
+                List.copyOf(containments.values()),
+                running == null ? null : new Policy.ResubmissionOrder(running.epoch(), running.requestsPerSecond()));
+    }
+}

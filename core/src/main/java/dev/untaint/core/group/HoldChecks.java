@@ -1,0 +1,92 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Containment;
+import dev.untaint.core.repair.Policy;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tells shards which of their due effects belong to the closure of a contained principal. A check is answered once each
+ * containment's run has completed a round that began after the check arrived, so no tainted effect is cleared because
+ * the trace lags, or has restarted. It lasts for one term, and keeps one check per shard.
+ */
+final class HoldChecks {
+    /**
+     * When a check arrives in round n, other groups may be in round n + 1 already. So n + 2 is the first round that is
+     * certain to cover it, and the start of n + 3 shows that it is complete.
+     */
+    private static final int ROUNDS_TO_WAIT = 3;
+
+    /** {@code requiredRounds} is by run id. */
+    private record Check(StreamMessage.HoldCheck message, Map<Stamp, Long> requiredRounds) {}
+
+    private static final class Members {
+        final LongOpenHashSet ids = new LongOpenHashSet();
+        int batchCount;
+    }
+
+    private final GroupTerm term;
+    private final Collection<TraceRun> runs;
+    private final Map<Integer, Check> checks = new TreeMap<>();
+    private final Map<Stamp, Members> membersByRun = new TreeMap<>();
+
+    HoldChecks(GroupTerm term, Collection<TraceRun> runs) {
+        this.term = term;
+        this.runs = runs;
+    }
+
+    void add(int shardId, StreamMessage.HoldCheck message) {
+        Check current = checks.get(shardId);
+        if (current == null || current.message.checkId() != message.checkId()) {
+            checks.put(shardId, new Check(message, new TreeMap<>()));
+        }
+    }
+
+    void reconcile() {
+        Policy policy = term.state.getPolicy();
+        List<Long> repairIds = policy.containments().stream()
+                .filter(Containment::isTraced)
+                .map(Containment::getRunRepairId)
+                .toList();
+        List<TraceRun> tracing = runs.stream()
+                .filter(run -> repairIds.contains(run.getRepairId()))
+                .toList();
+        membersByRun
+                .keySet()
+                .retainAll(tracing.stream().map(run -> run.getDirective().id()).toList());
+        tracing.forEach(this::collectMembers);
+        checks.values().removeIf(check -> check.message.policyVersion() != policy.version());
+        if (tracing.size() == repairIds.size()) {
+            checks.entrySet().removeIf(entry -> answerIfTraced(entry.getKey(), entry.getValue(), tracing));
+        }
+    }
+
+    private void collectMembers(TraceRun run) {
+        Members members = membersByRun.computeIfAbsent(run.getDirective().id(), _ -> new Members());
+        while (members.batchCount < run.getMembers().size()) {
+            Arrays.stream(run.getMembers().get(members.batchCount++).ids()).forEach(members.ids::add);
+        }
+    }
+
+    private boolean answerIfTraced(int shardId, Check check, List<TraceRun> tracing) {
+        boolean traced = true;
+        for (TraceRun run : tracing) {
+            long round = run.getDirective().round();
+            traced &= round
+                    >= check.requiredRounds.computeIfAbsent(run.getDirective().id(), _ -> round + ROUNDS_TO_WAIT);
+        }
+        if (traced) {
+            long[] taintedIds = Arrays.stream(check.message.requestIds())
+                    .filter(id -> membersByRun.values().stream().anyMatch(members -> members.ids.contains(id)))
+                    .toArray();
+            term.node.send(shardId, new StreamMessage.HoldVerdict(check.message.checkId(), taintedIds));
+        }
+        return traced;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Policy;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A group's part in the {@link Policy}, for one term: saves the coordinator's in the log, answers the shards' questions
+ * about it, and reports how far they follow it.
+ */
+final class PolicyParticipant {
+    private final GroupTerm term;
+    private final Collection<ShardSession> sessions;
+    private final HoldChecks holdChecks;
+    private final ResubmissionPlanner planner;
+    private final ActivityWatcher activity;
+    private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
+    private long proposedVersion;
+
+    PolicyParticipant(GroupTerm term, Collection<ShardSession> sessions, Collection<TraceRun> runs) {
+        this.term = term;
+        this.sessions = sessions;
+        holdChecks = new HoldChecks(term, runs);
+        planner = new ResubmissionPlanner(term);
+        activity = new ActivityWatcher(term);
+    }
+
+    /** Call it before the directive's layout is proposed, so that no stream arrives before the policy. */
+    void onDirective(ControlMessage.PolicyDirective next) {
+        directive = next;
+        if (next.policy().version() > Math.max(term.state.getPolicy().version(), proposedVersion)) {
+            proposedVersion = next.policy().version();
+            term.propose(new GroupCommand.SavePolicy(next.policy()), term.loop::requestRun);
+        }
+    }
+
+    void onRequest(int shardId, StreamMessage.PolicyRequest request) {
+        switch (request) {
+            case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
+            case StreamMessage.FetchCandidates fetch -> planner.onFetch(shardId, fetch);
+            case StreamMessage.KeyWritesLookup lookup -> planner.onLookup(shardId, lookup);
+        }
+    }
+
+    void onMessage(int senderNodeId, ControlMessage.FootprintMessage message) {
+        planner.onMessage(senderNodeId, message);
+    }
+
+    void reconcile() {
+        Policy saved = term.state.getPolicy();
+
+        if (!saved.containments().isEmpty()) {
+            for (ShardSession session : sessions) {
+                if (session.getPolicyStatus().version() < saved.version()) {
+                    // A closed stream is served again only after a directive, which has the policy.
+                    session.closeIfUnresponsive(null);
+                }
+            }
+        }
+        holdChecks.reconcile();
+        planner.reconcile();
+        activity.reconcile(directive.watches());
+    }
+
+    ControlMessage.PolicyReport createReport() {
+        Policy policy = term.state.getPolicy();
+        Policy.ResubmissionOrder order = policy.resubmission();
+        ResubmissionProgress total = ResubmissionProgress.createEmpty(order == null ? 0 : order.epoch());
+        List<String> lagging = new ArrayList<>();
+        List<String> resubmitting = new ArrayList<>();
+        long heldEffects = 0;
+        for (ShardSession session : sessions) {
+            StreamMessage.PolicyStatus status = session.getPolicyStatus();
+            StreamSession stream = session.getStream();
+            heldEffects += status.heldEffects();
+            if (status.version() < policy.version()
+                    && (policy.containments().isEmpty() ? stream.mayHoldLease() : !stream.isOffline())) {
+                lagging.add(session.describe());
+            }
+            ResubmissionProgress progress = status.resubmission();
+            if (progress == null || progress.epoch() != total.epoch()) {
+                progress = ResubmissionProgress.createEmpty(total.epoch());
+            }
+            total = total.addCounts(progress);
+            if (order != null && stream.getState().endPosition() > 0 && !progress.isDone()) {
+                resubmitting.add(session.describe());
+            }
+        }
+        return new ControlMessage.PolicyReport(
+                policy.version(), lagging, heldEffects, total, resubmitting, activity.listActiveRepairIds());
+    }
+}
