@@ -5,20 +5,15 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
-import java.io.PrintWriter;
 import java.util.Map;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code untaint cluster}. */
-@Command(name = "cluster", description = "Runs a development cluster as processes on this machine.")
-final class ClusterCommand {
-    @Spec
-    CommandSpec command;
+@Command(name = "cluster", description = "Runs a development cluster on this machine, and grows any cluster.")
+final class ClusterCommand extends GrowthCommands {
 
     @Command(name = "up", description = "Creates or resumes a cluster, and returns when all nodes serve.")
     void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterOptions options) throws InterruptedException {
@@ -71,9 +66,5 @@ final class ClusterCommand {
     void stopCluster(@Mixin DirectoryOption directory) throws InterruptedException {
         directory.openCluster().down();
         getOut().println("The cluster is stopped.");
-    }
-
-    private PrintWriter getOut() {
-        return command.commandLine().getOut();
     }
 }

@@ -62,6 +62,41 @@ class ClusterCommandTest {
     }
 
     @Test
+    void growsAndKeepsTheLayoutOverDownAndUp() throws Exception {
+        startCluster().requireSuccess();
+        incrementCounter(LocalCluster.open(directory), "user");
+
+        runCommand("cluster", "add-group", "--dir", directory, "--base-port", Ports.findFreeRange(12))
+                .requireSuccess();
+        runCommand("cluster", "move-stream", "--dir", directory, "--group=1", "s0-0")
+                .requireSuccess();
+        assertThat(runCommand(
+                                "cluster",
+                                "add-shard",
+                                "--dir",
+                                directory,
+                                "s0",
+                                "--host=127.0.0.1",
+                                "--base-port",
+                                Ports.findFreeRange(2))
+                        .requireSuccess())
+                .contains("untaint node --config FILE s0-1");
+        runCommand("cluster", "add-shard", "--dir", directory, "s0").requireSuccess();
+        runCommand("cluster", "down", "--dir", directory).requireSuccess();
+        runCommand("cluster", "up", "--dir", directory).requireSuccess();
+
+        assertThat(incrementCounter(LocalCluster.open(directory), "user")).isEqualTo(2);
+        assertThat(runCommand("cluster", "layout", "--dir", directory).requireSuccess())
+                .containsPattern("s0-0 +1 +50.0%\\ns0-1 +0 +50.0%");
+        assertThat(runCommand("cluster", "add-shard", "--dir", directory, "typo")
+                        .requireFailure())
+                .contains("no service named typo");
+        assertThat(runCommand("cluster", "move-stream", "--dir", directory, "--group=5", "s0-0")
+                        .requireFailure())
+                .contains("log group 5 has not been added");
+    }
+
+    @Test
     void refusesAPortInUseAndWritesNothing() throws Exception {
         try (ServerSocket occupant = new ServerSocket(basePort + 5, 1, InetAddress.getLoopbackAddress())) {
             assertThat(startCluster().requireFailure()).contains("port " + occupant.getLocalPort());

@@ -100,6 +100,34 @@ public final class AdminClient implements AutoCloseable {
         return get("/v1/status");
     }
 
+    public Layout getLayout() throws InterruptedException {
+        return toLayout(get("/v1/layout"));
+    }
+
+    /** Starts to add a log group of the cluster file. {@link #getLayout} shows when a change is complete. */
+    public Layout addGroup(int group) throws InterruptedException {
+        return toLayout(post("/v1/layout/groups", Map.of("group", group)));
+    }
+
+    public Layout moveStream(String nodeName, int group) throws InterruptedException {
+        return toLayout(post("/v1/layout/moves", Map.of("node", nodeName, "group", group)));
+    }
+
+    /** Starts to add a shard of the cluster file. Without {@code sourceName}, the shard with the most keys is split. */
+    public Layout addShard(String nodeName, @Nullable String sourceName) throws InterruptedException {
+        return toLayout(post(
+                "/v1/layout/shards",
+                sourceName == null ? Map.of("node", nodeName) : Map.of("node", nodeName, "source", sourceName)));
+    }
+
+    public Layout cancelLayoutChange() throws InterruptedException {
+        return toLayout(post("/v1/layout/cancel", Map.of()));
+    }
+
+    private static Layout toLayout(JsonNode json) {
+        return Json.MAPPER.treeToValue(json, Layout.class);
+    }
+
     /** Returns the path of a repair. Its lists are below it: requests, changes, effects and exposed. */
     public static String getRepairPath(String id) {
         return "/v1/repairs/" + UrlPaths.encodeSegment(id);

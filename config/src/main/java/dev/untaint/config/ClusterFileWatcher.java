@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * which Linux allows 128 per user by default. An invalid file, or one of another cluster, is logged and ignored.
  */
 public final class ClusterFileWatcher implements AutoCloseable {
+    public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final Path file;
     private final Consumer<ClusterFile> listener;

@@ -45,4 +45,8 @@ public sealed interface NodeConfig permits LogNodeConfig, ServiceNodeConfig {
     default InetSocketAddress getHttpAddress() {
         return new InetSocketAddress(host(), getBaseUrl().getPort());
     }
+
+    default boolean isOnLoopback() {
+        return NodeValidator.LOOPBACK.matcher(host()).matches();
+    }
 }

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /** Checks that a list of nodes forms a cluster: complete groups and services, and no resource used twice. */
 final class NodeValidator {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
-    private static final Pattern LOOPBACK = Pattern.compile("localhost|::1|127(\\.\\d{1,3}){3}");
+    static final Pattern LOOPBACK = Pattern.compile("localhost|::1|127(\\.\\d{1,3}){3}");
     private static final int MAX_PORT = 65_535;
 
     private final Map<String, String> ownersByResource = new HashMap<>();
@@ -43,8 +43,7 @@ final class NodeValidator {
         for (NodeConfig node : nodes) {
             validator.validateResources(node);
             require(
-                    settings.allowInsecureNetwork()
-                            || LOOPBACK.matcher(node.host()).matches(),
+                    settings.allowInsecureNetwork() || node.isOnLoopback(),
                     "node %s: host %s is not loopback, which requires the setting allow_insecure_network",
                     node.name(),
                     node.host());

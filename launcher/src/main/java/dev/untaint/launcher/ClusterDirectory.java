@@ -71,6 +71,11 @@ public record ClusterDirectory(Path path) {
         return ClusterFile.read(getClusterFilePath());
     }
 
+    /** Returns whether the cluster was created here, so that its nodes can be started here. */
+    boolean hasSpec() {
+        return Files.exists(path.resolve(SPEC_FILE_NAME));
+    }
+
     public ClusterSpec readSpec() {
         return ConfigJson.convert(ConfigJson.readObject(path.resolve(SPEC_FILE_NAME)), ClusterSpec.class);
     }

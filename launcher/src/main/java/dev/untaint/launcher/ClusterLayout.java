@@ -1,15 +1,11 @@
 package dev.untaint.launcher;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,12 +16,11 @@ import java.util.UUID;
  */
 public final class ClusterLayout {
     private final ClusterSpec spec;
-    private final Path directory;
-    private final Map<String, Integer> usedPortCounts = new HashMap<>();
+    private final NodeAllocator allocator;
 
     private ClusterLayout(ClusterSpec spec, Path directory) {
         this.spec = spec;
-        this.directory = directory;
+        allocator = new NodeAllocator(directory.resolve("data"), directory.resolve("run"), _ -> spec.basePort());
     }
 
     /** Returns a cluster file with a new cluster id, whose paths lie below the absolute path {@code directory}. */
@@ -43,65 +38,18 @@ public final class ClusterLayout {
     private List<NodeConfig> createNodes() {
         List<NodeConfig> nodes = new ArrayList<>();
         for (int index = 0; index < spec.logGroupCount() * NodeIds.REPLICA_COUNT; index++) {
-            nodes.add(createLogNode(index));
+            String host = spec.logHosts().get(index % spec.logHosts().size());
+            nodes.add(allocator.createLogNode(index / NodeIds.REPLICA_COUNT, index % NodeIds.REPLICA_COUNT, host));
         }
         int shardId = 0;
         for (Map.Entry<String, Integer> service : spec.shardCounts().entrySet()) {
             for (int index = 0; index < service.getValue(); index++, shardId++) {
                 int group = shardId % spec.logGroupCount();
-                nodes.add(createServiceNode(new ShardInfo(shardId, service.getKey(), index, group)));
+                String host =
+                        spec.serviceHosts().get(shardId % spec.serviceHosts().size());
+                nodes.add(allocator.createServiceNode(new ShardInfo(shardId, service.getKey(), index, group), host));
             }
         }
         return nodes;
-    }
-
-    private LogNodeConfig createLogNode(int index) {
-        int group = index / NodeIds.REPLICA_COUNT;
-        int replica = index % NodeIds.REPLICA_COUNT;
-        String name = "log-" + group + "-" + replica;
-        String host = spec.logHosts().get(index % spec.logHosts().size());
-        return new LogNodeConfig(
-                name,
-                group,
-                replica,
-                host,
-                allocatePorts(host, 1),
-                allocateUrl(host),
-                allocatePorts(host, 2),
-                group == NodeIds.METADATA_GROUP ? allocatePorts(host, 2) : 0,
-                getDataDirectory(name),
-                getPidFile(name));
-    }
-
-    private ServiceNodeConfig createServiceNode(ShardInfo shard) {
-        String host = spec.serviceHosts().get(shard.id() % spec.serviceHosts().size());
-        return new ServiceNodeConfig(
-                shard.getName(),
-                shard.service(),
-                shard.index(),
-                shard.id(),
-                shard.group(),
-                host,
-                allocatePorts(host, 1),
-                allocateUrl(host),
-                getDataDirectory(shard.getName()),
-                getPidFile(shard.getName()));
-    }
-
-    private URI allocateUrl(String host) {
-        return URI.create("http://" + host + ":" + allocatePorts(host, 1));
-    }
-
-    /** Returns the first of {@code count} consecutive ports. */
-    private int allocatePorts(String host, int count) {
-        return spec.basePort() + usedPortCounts.merge(host, count, Integer::sum) - count;
-    }
-
-    private Path getDataDirectory(String name) {
-        return directory.resolve("data").resolve(name);
-    }
-
-    private Path getPidFile(String name) {
-        return directory.resolve("run").resolve(name + ".pid");
     }
 }

@@ -90,7 +90,7 @@ final class CopyTarget {
             if (layout.holdsStream(shardId)) {
                 term.node.send(
                         shardId,
-                        new StreamMessage.LayoutUpdate(layout.getTopology().getChanges()));
+                        new StreamMessage.LayoutUpdate(layout.getTopology().getChanges(), true));
             }
             term.loop.requestRun();
         });

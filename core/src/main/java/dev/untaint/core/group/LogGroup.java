@@ -65,7 +65,7 @@ public final class LogGroup implements ReplicatedStateMachine {
             if (getTopology().getVersion() > 0 && !state.getLayout().holdsStream(senderNodeId)) {
                 node.send(
                         senderNodeId,
-                        new StreamMessage.LayoutUpdate(getTopology().getChanges()));
+                        new StreamMessage.LayoutUpdate(getTopology().getChanges(), false));
             }
             if (leader != null) {
                 leader.onShardMessage(senderNodeId, request);

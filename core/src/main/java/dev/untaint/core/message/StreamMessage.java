@@ -177,9 +177,9 @@ public sealed interface StreamMessage extends Message {
     @Tag(20)
     record KeysDrained(long writerEpoch, long sequence, long position) implements FromShard {}
 
-    /** The sender's layout. Any log node sends it to a shard whose stream its group does not hold. */
+    /** The sender's layout, for a shard whose stream its group does not hold, or has just {@code received}. */
     @Tag(21)
-    record LayoutUpdate(List<LayoutChange> changes) implements FromGroup {}
+    record LayoutUpdate(List<LayoutChange> changes, boolean received) implements FromGroup {}
 
     /** The shard is not part of the layout yet. If {@code canPrefetch}, it may fetch the copy that is made for it. */
     @Tag(22)

@@ -172,6 +172,9 @@ public final class Shard {
     private void onGroupMessage(int senderNodeId, StreamMessage.FromGroup message) {
         if (message instanceof StreamMessage.LayoutUpdate update) {
             adoptLayout(update.changes());
+            if (update.received() && phase == Phase.OPENING) {
+                requestStream();
+            }
         } else if (message instanceof StreamMessage.ShardDirective directive) {
             adoptLayout(directive.layout().changes());
         }
@@ -226,10 +229,11 @@ public final class Shard {
         ShardInfo self = context.topology.findShard(context.info.id());
         if (self != null && context.group.changeGroup(self.group())) {
             LOG.info("The stream of {} is in log group {}", self.getName(), self.group());
-            session.stream.resendAppends();
-        }
-        if (phase == Phase.OPENING) {
-            requestStream();
+            if (phase == Phase.OPENING) {
+                requestStream();
+            } else {
+                session.stream.resendAppends();
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.untaint.simulator.cluster;
 
 import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
@@ -196,6 +197,11 @@ public final class DurableState {
     /** Returns the layout that the metadata group has committed. */
     public Topology getTopology() {
         return coordinator.getLayoutStatus().topology();
+    }
+
+    public boolean isHandingOver() {
+        LayoutState.Transfer transfer = coordinator.getLayoutStatus().transfer();
+        return transfer != null && transfer.handingOver();
     }
 
     public boolean hasTransfer() {

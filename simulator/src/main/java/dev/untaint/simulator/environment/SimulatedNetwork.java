@@ -101,8 +101,10 @@ public final class SimulatedNetwork {
             return;
         }
         inject(envelope);
-        boolean isCallRequest =
-                envelope.message() instanceof CallMessage.Invoke || envelope.message() instanceof CallMessage.Forward;
+        boolean isCallRequest = envelope.message() instanceof CallMessage.Invoke
+                || envelope.message() instanceof CallMessage.Forward
+                || envelope.message() instanceof CallMessage.RedirectedInvoke
+                || envelope.message() instanceof CallMessage.RedirectedForward;
         if (!isCallRequest && events.drawBoolean(conditions.duplicateProbability())) {
             deliverAfter(events.drawMicros(1, MAX_DELAY_MILLIS), envelope);
         }

@@ -1,0 +1,164 @@
+package dev.untaint.launcher;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Layout;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ClusterFileWatcher;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds log groups and shards to a running cluster, and moves streams. Each addition takes the first nodes of the
+ * cluster file that the layout does not have yet, so an interrupted one is resumed by repeating it. If there are none
+ * and all nodes are on this machine, it creates them. Not thread-safe.
+ */
+public final class ClusterGrowth implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final ClusterDirectory directory;
+    private final @Nullable Integer basePort;
+    private final Consumer<Layout> onProgress;
+    private final AdminClient admin;
+
+    /** New nodes take ports from {@code basePort}, or else after the highest one on their host. */
+    public ClusterGrowth(ClusterDirectory directory, @Nullable Integer basePort, Consumer<Layout> onProgress) {
+        this.directory = directory;
+        this.basePort = basePort;
+        this.onProgress = onProgress;
+        admin = new AdminClient(directory.readClusterFile());
+    }
+
+    /** Writes the next log group into the cluster file, with its replicas spread over {@code hosts}. */
+    public List<NodeConfig> writeGroup(List<String> hosts) {
+        ClusterFile file = directory.readClusterFile();
+        NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
+        return writeNodes(
+                file,
+                IntStream.range(0, NodeIds.REPLICA_COUNT)
+                        .<NodeConfig>mapToObj(replica -> allocator.createLogNode(
+                                file.getLogGroupCount(), replica, hosts.get(replica % hosts.size())))
+                        .toList());
+    }
+
+    /** Writes the next shard of {@code service} into the cluster file. Its default group has the fewest shards. */
+    public ServiceNodeConfig writeShard(String service, @Nullable Integer group, String host)
+            throws InterruptedException {
+        ClusterFile file = directory.readClusterFile();
+        Layout layout = admin.getLayout();
+        List<ServiceNodeConfig> nodes = file.getServiceNodes();
+        int index = (int)
+                nodes.stream().filter(node -> node.service().equals(service)).count();
+        require(index > 0, "the cluster has no service named %s", service);
+        int selectedGroup = group != null ? group : layout.findLeastUsedGroup();
+        require(
+                selectedGroup >= 0 && selectedGroup < layout.logGroups(),
+                "log group %d has not been added",
+                selectedGroup);
+        ServiceNodeConfig node = NodeAllocator.continueFile(file, basePort)
+                .createServiceNode(new ShardInfo(nodes.getLast().shardId() + 1, service, index, selectedGroup), host);
+        writeNodes(file, List.of(node));
+        return node;
+    }
+
+    /** Returns the layout once it has one more log group. */
+    public Layout addGroup() throws InterruptedException {
+        int group = admin.getLayout().logGroups();
+        if (directory.readClusterFile().getLogGroupCount() == group) {
+            writeGroup(List.of(getLocalHost()));
+        }
+        startLocalNodes(directory.readClusterFile().getLogNodes(group));
+        admin.addGroup(group);
+        return awaitChange(layout -> layout.logGroups() > group);
+    }
+
+    /** Returns the layout once {@code service} has one more shard, which is split from {@code source} if given. */
+    public Layout addShard(String service, @Nullable Integer group, @Nullable String source)
+            throws InterruptedException {
+        Layout before = admin.getLayout();
+        require(
+                source == null
+                        || before.findShard(source)
+                                .filter(shard -> shard.service().equals(service))
+                                .isPresent(),
+                "service %s has no active shard named %s",
+                service,
+                source);
+        Optional<ServiceNodeConfig> pending = directory.readClusterFile().getServiceNodes().stream()
+                .filter(node -> node.service().equals(service)
+                        && before.findShard(node.name()).isEmpty())
+                .findFirst();
+        ServiceNodeConfig node = pending.isPresent() ? pending.get() : writeShard(service, group, getLocalHost());
+        require(
+                group == null || group == node.logGroup(),
+                "the cluster file has %s, which is added first, with log_group %d",
+                node.name(),
+                node.logGroup());
+        startLocalNodes(List.of(node));
+        admin.addShard(node.name(), source);
+        return awaitChange(layout -> layout.findShard(node.name()).isPresent());
+    }
+
+    /** Returns the layout once {@code group} holds the stream of the shard {@code nodeName}. */
+    public Layout moveStream(String nodeName, int group) throws InterruptedException {
+        admin.moveStream(nodeName, group);
+        return awaitChange(layout -> layout.findShard(nodeName)
+                .filter(shard -> shard.logGroup() == group)
+                .isPresent());
+    }
+
+    private Layout awaitChange(Predicate<Layout> isComplete) throws InterruptedException {
+        while (true) {
+            Layout layout = admin.getLayout();
+            if (isComplete.test(layout)) {
+                return layout;
+            } else if (layout.change() == null) {
+                throw new LaunchException("the layout change was cancelled");
+            }
+            onProgress.accept(layout);
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private List<NodeConfig> writeNodes(ClusterFile file, List<NodeConfig> nodes) {
+        ClusterFile extended = file.withAddedNodes(nodes);
+        if (isLocal(extended)) {
+            nodes.forEach(Ports::requireFree);
+        }
+        extended.write(directory.getClusterFilePath());
+        return nodes;
+    }
+
+    private void startLocalNodes(List<? extends NodeConfig> nodes) throws InterruptedException {
+        if (isLocal(directory.readClusterFile())) {
+            // The running nodes must know the new addresses before any message needs them.
+            Thread.sleep(ClusterFileWatcher.POLL_INTERVAL.multipliedBy(2));
+            LocalCluster.open(directory.path()).up(nodes::contains);
+        }
+    }
+
+    private String getLocalHost() {
+        ClusterFile file = directory.readClusterFile();
+        require(isLocal(file), "the cluster file has no node to add; write one with --host first");
+        return file.nodes().getLast().host();
+    }
+
+    private boolean isLocal(ClusterFile file) {
+        return directory.hasSpec() && file.nodes().stream().allMatch(NodeConfig::isOnLoopback);
+    }
+
+    @Override
+    public void close() {
+        admin.close();
+    }
+}
