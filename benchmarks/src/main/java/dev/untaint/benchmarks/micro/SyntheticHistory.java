@@ -3,7 +3,6 @@ package dev.untaint.benchmarks.micro;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.ByteWriter;
-import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
@@ -44,11 +43,16 @@ final class SyntheticHistory {
     private final long[] positions = new long[buffers.length];
     private final long[] balances = new long[SELLER_COUNT];
     private final int[] prices = new int[LISTING_COUNT];
-    private final HistoryWriter history;
+    private final Sink history;
     private long feeTotal;
     private long commandCount;
 
-    SyntheticHistory(Topology topology, int group, HistoryWriter history) {
+    /** Takes the arguments of {@code HistoryWriter.append}. */
+    interface Sink {
+        void append(int shardId, long firstPosition, byte[] records, long timeMillis);
+    }
+
+    SyntheticHistory(Topology topology, int group, Sink history) {
         this.topology = topology;
         this.group = group;
         this.history = history;

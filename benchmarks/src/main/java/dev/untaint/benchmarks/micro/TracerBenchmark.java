@@ -83,7 +83,7 @@ public final class TracerBenchmark {
                         throw error;
                     });
             if (!exists) {
-                SyntheticHistory generator = new SyntheticHistory(topology, group, history);
+                SyntheticHistory generator = new SyntheticHistory(topology, group, history::append);
                 generator.appendAttack(forgedCount);
                 generator.appendSettlements(commandCount);
                 history.captureCheckpoint().writeTo(Files.createDirectories(checkpoint));

@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.verification;
 
+import com.github.luben.zstd.ZstdInputStream;
 import dev.untaint.benchmarks.BenchmarkException;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.workload.Workload;
@@ -14,6 +15,8 @@ import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,13 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Verifies the first repair of an idle cluster with the oracle: the exported history, the clients' acknowledgements,
@@ -36,6 +41,7 @@ import java.util.stream.Collectors;
  */
 public final class RepairVerifier {
     private static final int EPOCH = 1;
+    private static final int THREADS_PER_CORE = 6;
 
     /** Each export scans the whole history of its group, so more of them gain little. */
     private static final int MAX_EXPORTS_PER_GROUP = 6;
@@ -60,7 +66,7 @@ public final class RepairVerifier {
             throws InterruptedException {
         progress.accept("Verifying: exporting the history");
         var oracle = new Oracle(List.of(closure.toRepair(Workload.ATTACKER)), RepairVerifier::evaluateOperation);
-        runInParallel(splitHistoryExport(), path -> oracle.readHistory(admin.openList(path)));
+        runInParallel(splitHistoryExport(), path -> oracle.readHistory(openCompressedList(path)));
 
         progress.accept("Verifying: replaying it without the closure");
         Verification verification = oracle.replay();
@@ -93,12 +99,25 @@ public final class RepairVerifier {
         return new Outcome(findings, violations);
     }
 
+    private InputStream openCompressedList(String path) throws InterruptedException {
+        try {
+            return new ZstdInputStream(admin.openList(path + "&compression=zstd"));
+        } catch (IOException e) {
+            throw new BenchmarkException("cannot decompress " + path, e);
+        }
+    }
+
+    /** Passes the lines of a report's list to {@code consumer}, on one thread per log group. */
+    private void forEachLine(String path, Consumer<JsonNode> consumer) throws InterruptedException {
+        runInParallel(
+                IntStream.range(0, cluster.getLogGroupCount()).boxed().toList(),
+                group -> admin.forEachLine(path + "?group=" + group, consumer));
+    }
+
     /** Returns paths that together export every shard once. One export keeps one core busy on each side. */
     private List<String> splitHistoryExport() {
         int partCount = Math.clamp(
-                Runtime.getRuntime().availableProcessors() / (2 * cluster.getLogGroupCount()),
-                1,
-                MAX_EXPORTS_PER_GROUP);
+                Runtime.getRuntime().availableProcessors() / cluster.getLogGroupCount(), 1, MAX_EXPORTS_PER_GROUP);
         var paths = new ArrayList<String>();
         cluster.toTopology().getShards().stream()
                 .collect(Collectors.groupingBy(ShardInfo::group))
@@ -115,8 +134,8 @@ public final class RepairVerifier {
     }
 
     private Map<String, Long> checkChanges(Verification verification, String repairPath) throws InterruptedException {
-        var countsByService = new TreeMap<String, Long>();
-        admin.forEachLine(repairPath + "/changes", line -> {
+        var countsByService = new ConcurrentSkipListMap<String, Long>();
+        forEachLine(repairPath + "/changes", line -> {
             String service = line.required("service").stringValue();
             countsByService.merge(service, 1L, Long::sum);
             verification.checkChange(
@@ -131,10 +150,10 @@ public final class RepairVerifier {
     }
 
     private Map<String, Map<String, Long>> countEffects(String repairPath) throws InterruptedException {
-        var counts = new TreeMap<String, Map<String, Long>>();
-        admin.forEachLine(
+        var counts = new ConcurrentSkipListMap<String, Map<String, Long>>();
+        forEachLine(
                 repairPath + "/effects",
-                line -> counts.computeIfAbsent(line.required("type").stringValue(), type -> new TreeMap<>())
+                line -> counts.computeIfAbsent(line.required("type").stringValue(), _ -> new ConcurrentSkipListMap<>())
                         .merge(line.required("status").stringValue(), 1L, Long::sum));
         return counts;
     }
@@ -191,8 +210,9 @@ public final class RepairVerifier {
     }
 
     private static <T> void runInParallel(List<T> inputs, Task<T> task) throws InterruptedException {
-        ExecutorService executor =
-                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        // More threads than cores, because the reads of keys mostly wait for the network.
+        ExecutorService executor = Executors.newFixedThreadPool(
+                THREADS_PER_CORE * Runtime.getRuntime().availableProcessors());
         try {
             List<Future<T>> results = inputs.stream()
                     .map(input -> executor.submit(() -> {

@@ -1,13 +1,19 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.StreamRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What remains of a repair after its activation: compensations, members' effects, and pending sends. */
 final class RepairWork {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairWork.class);
+
     final Compensations compensations;
     final EffectResolver resolver;
 
     private final Session session;
+    private final ShardContext context;
+    private final long startMillis;
     private final int epoch;
     private final StagedFeed feed;
     private boolean sendsChecked;
@@ -15,6 +21,8 @@ final class RepairWork {
 
     RepairWork(Session session, ShardContext context, int epoch, StagedFeed feed) {
         this.session = session;
+        this.context = context;
+        this.startMillis = context.getMonotonicMillis();
         this.epoch = epoch;
         this.feed = feed;
         compensations = new Compensations(session, context, epoch, feed, this::finishIfDone);
@@ -41,6 +49,7 @@ final class RepairWork {
     private void finishIfDone() {
         if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone()) {
             finished = true;
+            LOG.info("Applied the repair of epoch {} in {} ms", epoch, context.getMonotonicMillis() - startMillis);
             session.stream.append(new StreamRecord.RepairFinished(epoch, session.holds.takeTimedOutRequestIds()));
             session.stream.flush();
             session.repair.onWorkFinished();

@@ -1,10 +1,12 @@
 package dev.untaint.server.admin;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import dev.untaint.core.cluster.LogNodeContext;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ final class Routing {
     }
 
     private static final String GROUP_PARAMETER = "group";
+    private static final int ZSTD_LEVEL = 1;
 
     private final LogNodeContext node;
     private final LeaderClient leaders;
@@ -65,20 +68,32 @@ final class Routing {
                 LeaderClient.LONG_TIMEOUT,
                 context -> {
                     ListWriter writer = prepareList.apply(context);
-                    context.contentType(Json.LINES_TYPE).res().flushBuffer();
+                    boolean compressed = setListType(context);
+                    context.res().flushBuffer();
+                    OutputStream out = context.res().getOutputStream();
                     try (JsonGenerator json =
-                            Json.MAPPER.createGenerator(context.res().getOutputStream())) {
+                            Json.MAPPER.createGenerator(compressed ? new ZstdOutputStream(out, ZSTD_LEVEL) : out)) {
                         writer.write(json);
                     }
                 },
                 context -> {
-                    context.contentType(Json.LINES_TYPE);
+                    setListType(context);
                     for (int group = 0; group < getGroupCount(); group++) {
                         try (InputStream lines = callGroup(context, group, LeaderClient.LONG_TIMEOUT)) {
                             lines.transferTo(context.res().getOutputStream());
                         }
                     }
                 });
+    }
+
+    /** Returns whether the list is compressed. Each group's part is a frame, so other nodes relay it unchanged. */
+    private static boolean setListType(Context context) {
+        String compression = context.queryParam("compression");
+        if (compression != null && !compression.equals("zstd")) {
+            throw ApiException.createInvalid("compression must be zstd, but is " + compression);
+        }
+        context.contentType(compression == null ? Json.LINES_TYPE : "application/zstd");
+        return compression != null;
     }
 
     /** Makes the call of {@code context} on one group, without its body. */
