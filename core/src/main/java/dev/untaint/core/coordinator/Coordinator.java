@@ -83,6 +83,10 @@ public final class Coordinator implements ReplicatedStateMachine {
         return repair == null ? null : createStatus(repair);
     }
 
+    public AdminRecords getAdminRecords() {
+        return state.getAdminRecords();
+    }
+
     public List<RepairStatus> listStatuses() {
         return state.getRepairs().stream().map(this::createStatus).toList();
     }

@@ -13,8 +13,19 @@ public sealed interface MetadataCommand {
 
     /** An empty {@code idempotencyKey} always creates a repair. */
     @Tag(0)
-    record Create(Selector selector, boolean apply, String idempotencyKey, long requestDigest, long timeMillis)
-            implements MetadataCommand {}
+    record Create(
+            Selector selector,
+            String criteria,
+            boolean apply,
+            String idempotencyKey,
+            long requestDigest,
+            long timeMillis)
+            implements MetadataCommand {
+        /** Creates a repair whose selector was not resolved from other criteria. */
+        public Create(Selector selector, boolean apply, String idempotencyKey, long requestDigest, long timeMillis) {
+            this(selector, "", apply, idempotencyKey, requestDigest, timeMillis);
+        }
+    }
 
     @Tag(1)
     record Apply(long repairId, long maxTaintedRequests) implements MetadataCommand {}
@@ -39,6 +50,19 @@ public sealed interface MetadataCommand {
     /** Changes nothing. Its commit proves that the leader's state was current. */
     @Tag(7)
     record Barrier() implements MetadataCommand {}
+
+    /** An encoded command and its audit entry, in one record, so that neither exists without the other. */
+    @Tag(8)
+    record Audited(AuditEntry.Action action, byte[] command) implements MetadataCommand {}
+
+    @Tag(9)
+    record AddToken(AdminToken token) implements MetadataCommand {}
+
+    @Tag(10)
+    record RevokeToken(String name) implements MetadataCommand {}
+
+    @Tag(11)
+    record AddSignOff(SignOff signOff) implements MetadataCommand {}
 
     /** A command for the {@link LayoutDecisions}. */
     sealed interface LayoutCommand extends MetadataCommand {}

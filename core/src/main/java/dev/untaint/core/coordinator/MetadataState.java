@@ -22,6 +22,7 @@ final class MetadataState {
     private final NavigableMap<Long, Repair> repairs = new TreeMap<>();
     private final LayoutDecisions layout;
     private final PolicyState policies;
+    private final AdminRecords adminRecords;
     private long lastRepairId;
     private long lastOrder;
 
@@ -30,6 +31,7 @@ final class MetadataState {
         snapshot.repairs().forEach(this::putRepair);
         lastRepairId = snapshot.lastRepairId();
         lastOrder = snapshot.lastOrder();
+        adminRecords = new AdminRecords(snapshot.adminRecords());
         policies = new PolicyState(snapshot.policies());
     }
 
@@ -39,7 +41,8 @@ final class MetadataState {
                 lastRepairId,
                 lastOrder,
                 layout.createSnapshot(),
-                policies.createSnapshot());
+                policies.createSnapshot(),
+                adminRecords.createSnapshot());
     }
 
     PolicyState getPolicies() {
@@ -48,6 +51,10 @@ final class MetadataState {
 
     LayoutDecisions getLayout() {
         return layout;
+    }
+
+    AdminRecords getAdminRecords() {
+        return adminRecords;
     }
 
     Collection<Repair> getRepairs() {
@@ -89,6 +96,14 @@ final class MetadataState {
                 layout.apply(layoutCommand, findCurrent() != null || policies.findRunning() != null);
             case MetadataCommand.PolicyCommand policy ->
                 policies.apply(policy, this::findRepair, layout.getState().isHandingOver());
+            case MetadataCommand.Audited(AuditEntry.Action action, byte[] encoded) -> {
+                CommandResult result = apply(MetadataCommand.CODEC.decode(encoded));
+                adminRecords.appendAuditEntry(action, result);
+                yield result;
+            }
+            case MetadataCommand.AddToken(AdminToken token) -> adminRecords.addToken(token);
+            case MetadataCommand.RevokeToken(String name) -> adminRecords.revokeToken(name);
+            case MetadataCommand.AddSignOff(SignOff signOff) -> adminRecords.addSignOff(signOff);
             case MetadataCommand.Create create -> createRepair(create);
             case MetadataCommand.Apply(long id, long maxTaintedRequests) ->
                 updateRepair(id, repair -> switch (repair.state()) {
@@ -131,6 +146,7 @@ final class MetadataState {
         putRepair(new Repair(
                 ++lastRepairId,
                 create.selector(),
+                create.criteria(),
                 create.idempotencyKey(),
                 create.requestDigest(),
                 create.timeMillis(),

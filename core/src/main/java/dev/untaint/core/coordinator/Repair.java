@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The durable record of a repair.
  *
+ * @param criteria describes the terms that were resolved to the selector's request ids; else empty
  * @param requestDigest identifies the request that used {@code idempotencyKey}
  * @param plan absent until a run has completed its first round
  */
 public record Repair(
         long id,
         Selector selector,
+        String criteria,
         String idempotencyKey,
         long requestDigest,
         long createdMillis,
@@ -53,11 +55,11 @@ public record Repair(
     public record Cancelled(String reason) implements State {}
 
     Repair withState(State next) {
-        return new Repair(id, selector, idempotencyKey, requestDigest, createdMillis, plan, next);
+        return new Repair(id, selector, criteria, idempotencyKey, requestDigest, createdMillis, plan, next);
     }
 
     Repair withPlan(Plan next) {
-        return new Repair(id, selector, idempotencyKey, requestDigest, createdMillis, next, state);
+        return new Repair(id, selector, criteria, idempotencyKey, requestDigest, createdMillis, next, state);
     }
 
     public @Nullable Committed findCommit() {

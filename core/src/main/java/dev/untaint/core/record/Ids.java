@@ -51,8 +51,17 @@ public final class Ids {
 
     /** Returns {@link #NONE} if {@code text} is not a request id. */
     public static long parseRequestId(String text) {
+        return parseId('r', text);
+    }
+
+    /** Returns {@link #NONE} if {@code text} is not an effect id. */
+    public static long parseEffectId(String text) {
+        return parseId('e', text);
+    }
+
+    private static long parseId(char prefix, String text) {
         boolean valid = text.length() == 17
-                && text.charAt(0) == 'r'
+                && text.charAt(0) == prefix
                 && text.chars().skip(1).allMatch(HexFormat::isHexDigit);
         return valid ? Math.max(NONE, HexFormat.fromHexDigitsToLong(text, 1, 17)) : NONE;
     }

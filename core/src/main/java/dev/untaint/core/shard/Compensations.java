@@ -87,18 +87,23 @@ final class Compensations {
             throw createProblem(
                     compensation, "has version " + version + ", expected " + compensation.expectedVersion());
         }
+        return new FieldChange(field, key.getValue(field), computeCleanValue(context.code, compensation));
+    }
+
+    /** Throws {@link StepException} if an operation is unknown or fails. Any thread may call it. */
+    static Value computeCleanValue(ServiceCode code, Compensation compensation) {
         Value value = compensation.base();
         for (FeedItem.OperationCall call : compensation.operations()) {
-            if (!context.code.hasOperation(call.operation())) {
+            if (!code.hasOperation(call.operation())) {
                 throw createProblem(compensation, "needs operation " + call.operation() + ", which the service lacks");
             }
             try {
-                value = context.code.applyOperation(call.operation(), value, call.argument());
+                value = code.applyOperation(call.operation(), value, call.argument());
             } catch (RuntimeException error) {
                 throw createProblem(compensation, "needs operation " + call.operation() + ", which failed: " + error);
             }
         }
-        return new FieldChange(field, key.getValue(field), value);
+        return value;
     }
 
     private static StepException createProblem(Compensation compensation, String problem) {

@@ -1,6 +1,8 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Value;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,16 @@ public interface ServiceCode {
 
     /** Returns the result of a known operation. It is pure, and also called from handlers' threads. */
     Value applyOperation(String name, Value current, Value argument);
+
+    /** Also called from background threads. */
+    default boolean hasRules() {
+        return false;
+    }
+
+    /** Returns the names of the rules that {@code key} breaks with {@code fields}. Background threads call it. */
+    default List<String> findBrokenRules(String key, SortedMap<String, Value> fields) {
+        return List.of();
+    }
 
     /** Starts one attempt. {@code onCompletion} gets whether it succeeded, once, later, on the owner thread. */
     void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);

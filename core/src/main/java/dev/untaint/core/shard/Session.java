@@ -43,6 +43,7 @@ final class Session {
     final HoldStatistics holds;
     final KeyHandover handover;
     final PolicyFollower policy;
+    final Inspector inspector;
 
     private final ShardContext context;
     private final Consumer<RuntimeException> onCorruption;
@@ -76,6 +77,7 @@ final class Session {
         holds = new HoldStatistics(context);
         handover = new KeyHandover(this, context);
         policy = new PolicyFollower(this, context);
+        inspector = new Inspector(this, context);
     }
 
     /** {@code idFloorMillis} is the latest time that an id of another process may have. */

@@ -7,6 +7,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.store.Store;
@@ -83,6 +84,8 @@ public final class Shard {
         context.events.execute(() -> {
             if (message instanceof CallMessage call) {
                 session.onCallMessage(senderNodeId, call);
+            } else if (message instanceof InspectionMessage.Inspect question) {
+                session.inspector.onInspect(senderNodeId, question);
             } else if (message instanceof StreamMessage.FromGroup fromGroup && phase != Phase.STOPPED) {
                 onGroupMessage(senderNodeId, fromGroup);
             }

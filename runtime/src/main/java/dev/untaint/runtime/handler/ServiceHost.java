@@ -11,9 +11,12 @@ import dev.untaint.core.shard.HandlerInfo;
 import dev.untaint.core.shard.Invocation;
 import dev.untaint.core.shard.ServiceCode;
 import dev.untaint.transport.NodeEventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,26 @@ public final class ServiceHost implements ServiceCode {
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
         return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument);
+    }
+
+    @Override
+    public boolean hasRules() {
+        return !service.rules().isEmpty();
+    }
+
+    @Override
+    public List<String> findBrokenRules(String key, SortedMap<String, Value> fields) {
+        List<String> brokenRules = new ArrayList<>();
+        service.rules().forEach((name, rule) -> {
+            try {
+                if (!rule.holds(key, new FieldSnapshot(fields))) {
+                    brokenRules.add(name);
+                }
+            } catch (RuntimeException error) {
+                brokenRules.add(name + " (its evaluation failed: " + error + ")");
+            }
+        });
+        return brokenRules;
     }
 
     @Override

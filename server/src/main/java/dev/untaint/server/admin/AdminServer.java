@@ -6,15 +6,12 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,14 +28,12 @@ public final class AdminServer implements AutoCloseable {
     private static final int ABORT_STATUS = -1;
 
     private final NodeReplicas replicas;
-    private final byte[] authorization;
-    private final LeaderClient leaders;
+    private final AdminServices services;
     private final Javalin server;
 
     public AdminServer(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         this.replicas = replicas;
-        authorization = ("Bearer " + cluster.get().readAdminToken()).getBytes(StandardCharsets.UTF_8);
-        leaders = new LeaderClient(cluster);
+        services = AdminServices.create(replicas, cluster);
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
@@ -55,26 +50,23 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private void registerRoutes(RoutesConfig routes, Supplier<ClusterFile> cluster) {
-        LocalReplicas local = new LocalReplicas(replicas);
-        Routing routing = new Routing(replicas.getContext(), leaders);
-        routes.before("/v1/*", this::authenticate);
+        new AccessControl(services).register(routes);
         routes.get("/health/live", context -> Json.respond(context, Map.of("status", "live")));
         routes.get("/health/ready", this::checkReady);
-        new RepairEndpoints(local, routing, leaders).register(routes);
-        new ReportEndpoints(replicas.getContext(), local, routing, leaders).register(routes);
-        new ClusterEndpoints(replicas, local, routing, leaders).register(routes);
-        new LayoutEndpoints(local, routing, cluster).register(routes);
+        new RepairEndpoints(services).register(routes);
+        new GroupReportEndpoints(services).register(routes);
+        new ReportEndpoints(services).register(routes);
+        new WorklistEndpoints(services).register(routes);
+        new SearchEndpoints(services).register(routes);
+        new LookupEndpoints(services).register(routes);
+        new ExplainEndpoint(services).register(routes);
+        new TokenEndpoints(services).register(routes);
+        new AuditEndpoints(services).register(routes);
+        new ClusterEndpoints(services).register(routes);
+        new ThroughputEndpoint(services).register(routes);
+        new LayoutEndpoints(services.local(), services.routing(), cluster).register(routes);
         routes.exception(HttpResponseException.class, this::respondWithError);
         routes.exception(Exception.class, this::respondWithError);
-    }
-
-    private void authenticate(Context context) {
-        String header = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
-        if (!MessageDigest.isEqual(header.getBytes(StandardCharsets.UTF_8), authorization)) {
-            context.header(Header.WWW_AUTHENTICATE, "Bearer");
-            throw new ApiException(
-                    HttpStatus.UNAUTHORIZED, "unauthorized", "the call needs the header Authorization: Bearer TOKEN");
-        }
     }
 
     private void checkReady(Context context) {
@@ -91,7 +83,9 @@ public final class AdminServer implements AutoCloseable {
             context.res().resetBuffer();
             Json.respond(
                     context.status(error.getStatus()),
-                    Map.of("error", error.getCode(), "message", String.valueOf(error.getMessage())));
+                    error.isNotReady()
+                            ? Map.of("ready", false)
+                            : Map.of("error", error.getCode(), "message", String.valueOf(error.getMessage())));
             return;
         }
         try {
@@ -110,7 +104,7 @@ public final class AdminServer implements AutoCloseable {
             case HttpResponseException error ->
                 new ApiException(
                         HttpStatus.forStatus(error.getStatus()), "invalid_request", String.valueOf(error.getMessage()));
-            case IOException _, JacksonIOException _ ->
+            case IOException _, UncheckedIOException _, JacksonIOException _, InterruptedException _ ->
                 ApiException.createUnavailable("a connection failed: " + failure);
             case UnrecognizedPropertyException error ->
                 ApiException.createInvalid("unknown member " + error.getPropertyName() + "; expected one of "
@@ -127,6 +121,6 @@ public final class AdminServer implements AutoCloseable {
     @Override
     public void close() {
         server.stop();
-        leaders.close();
+        services.close();
     }
 }

@@ -31,12 +31,21 @@ final class ApiException extends RuntimeException {
         return new ApiException(HttpStatus.SERVICE_UNAVAILABLE, "unavailable", message);
     }
 
+    /** Returns an error that asks the caller to poll, because the result is being computed. */
+    static ApiException createNotReady() {
+        return new ApiException(HttpStatus.ACCEPTED, "not_ready", "the report is being computed");
+    }
+
     HttpStatus getStatus() {
         return status;
     }
 
     String getCode() {
         return code;
+    }
+
+    boolean isNotReady() {
+        return status == HttpStatus.ACCEPTED;
     }
 
     boolean isUnavailable() {

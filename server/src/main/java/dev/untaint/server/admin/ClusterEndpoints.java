@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
 import dev.untaint.core.history.History;
@@ -11,16 +12,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls about the whole cluster: its status and its history. */
@@ -44,12 +39,14 @@ final class ClusterEndpoints {
     private final LocalReplicas local;
     private final Routing routing;
     private final LeaderClient leaders;
+    private final GroupCalls groups;
 
-    ClusterEndpoints(NodeReplicas replicas, LocalReplicas local, Routing routing, LeaderClient leaders) {
-        this.replicas = replicas;
-        this.local = local;
-        this.routing = routing;
-        this.leaders = leaders;
+    ClusterEndpoints(AdminServices services) {
+        replicas = services.replicas();
+        local = services.local();
+        routing = services.routing();
+        leaders = services.leaders();
+        groups = services.groups();
     }
 
     void register(RoutesConfig routes) {
@@ -64,7 +61,10 @@ final class ClusterEndpoints {
                                 context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
         routes.post(
                 "/v1/checkpoints",
-                routing.byGroup(CHECKPOINT_TIMEOUT, this::createCheckpoint, this::createCheckpoints));
+                routing.byGroup(
+                        CHECKPOINT_TIMEOUT,
+                        this::createCheckpoint,
+                        routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)));
         routes.get("/v1/history", routing.asGroupList(this::prepareHistory));
         routes.get(
                 "/v1/counters",
@@ -101,48 +101,34 @@ final class ClusterEndpoints {
     }
 
     private void getClusterStatus(Context context) throws Exception {
-        List<GroupStatus> groups = collectGroupStatuses(context);
-        if (groups.size() > 1 && groups.stream().allMatch(group -> group.pendingSends == 0)) {
+        List<GroupStatus> statuses = collectGroupStatuses();
+        if (statuses.size() > 1 && statuses.stream().allMatch(group -> group.pendingSends == 0)) {
             // A child request may have sent another in a group that had answered, and ended before its own answered.
-            groups = collectGroupStatuses(context);
+            statuses = collectGroupStatuses();
         }
-        try (InputStream body =
-                leaders.get(context, LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
+        try (InputStream body = leaders.get(LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
             Json.respond(
                     context,
                     new ClusterStatus(
                             Json.MAPPER.readValue(body, CoordinatorName.class).coordinator,
-                            groups.stream().map(GroupStatus::leader).toList(),
-                            groups.stream().mapToLong(GroupStatus::pendingSends).sum(),
-                            groups.stream()
+                            statuses.stream().map(GroupStatus::leader).toList(),
+                            statuses.stream()
+                                    .mapToLong(GroupStatus::pendingSends)
+                                    .sum(),
+                            statuses.stream()
                                     .mapToLong(GroupStatus::pendingEffects)
                                     .sum(),
-                            groups.stream().mapToLong(GroupStatus::historyBytes).sum(),
-                            groups.stream()
+                            statuses.stream()
+                                    .mapToLong(GroupStatus::historyBytes)
+                                    .sum(),
+                            statuses.stream()
                                     .flatMap(group -> group.downShards.stream())
                                     .toList()));
         }
     }
 
-    private List<GroupStatus> collectGroupStatuses(Context context) throws InterruptedException {
-        List<Callable<GroupStatus>> calls = IntStream.range(0, routing.getGroupCount())
-                .<Callable<GroupStatus>>mapToObj(group -> () -> {
-                    try (InputStream body = routing.callGroup(context, group, LeaderClient.SHORT_TIMEOUT)) {
-                        return Json.MAPPER.readValue(body, GroupStatus.class);
-                    }
-                })
-                .toList();
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<GroupStatus> statuses = new ArrayList<>();
-            for (Future<GroupStatus> future : executor.invokeAll(calls)) {
-                if (future.state() == Future.State.FAILED) {
-                    throw ApiException.createUnavailable(
-                            String.valueOf(future.exceptionNow().getMessage()));
-                }
-                statuses.add(future.resultNow());
-            }
-            return statuses;
-        }
+    private List<GroupStatus> collectGroupStatuses() throws InterruptedException {
+        return groups.getFromAll("/v1/status", GroupStatus.class, LeaderClient.SHORT_TIMEOUT);
     }
 
     private void createCheckpoint(Context context) {
@@ -151,6 +137,7 @@ final class ClusterEndpoints {
     }
 
     private void createCheckpoints(Context context) throws IOException {
+        local.submit(context, "checkpoint.create", "cluster", "", new MetadataCommand.Barrier());
         for (int group = 0; group < routing.getGroupCount(); group++) {
             routing.callGroup(context, group, CHECKPOINT_TIMEOUT).close();
         }
@@ -164,7 +151,7 @@ final class ClusterEndpoints {
         long endOffset = history.getEndOffset();
         return json -> {
             HistoryJson lines =
-                    new HistoryJson(json, replicas.getContext().topology().get());
+                    new HistoryJson(json, replicas.getContext().topology().get(), false);
             history.scan(history.getStartOffset(), endOffset, stored -> {
                 if (isSelected.test(stored.shardId())) {
                     lines.writeRecord(stored);

@@ -7,7 +7,6 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import tools.jackson.core.JsonGenerator;
 
@@ -15,24 +14,45 @@ import tools.jackson.core.JsonGenerator;
 final class HistoryJson {
     private final JsonGenerator json;
     private final Topology topology;
+    private final boolean detailed;
     private long formattedMillis = -1;
     private String formattedTime = "";
 
-    HistoryJson(JsonGenerator json, Topology topology) {
+    /** {@code detailed} adds steps without ops, compensations, earlier values, and the targets of sends and effects. */
+    HistoryJson(JsonGenerator json, Topology topology, boolean detailed) {
+        this.detailed = detailed;
         this.json = json;
         this.topology = topology;
     }
 
     /** Writes a line for a step with ops and for an activation, and nothing for other records. */
     void writeRecord(StoredRecord stored) {
-        if (stored.record() instanceof StreamRecord.Step step && !step.ops().isEmpty()) {
+        if (stored.record() instanceof StreamRecord.Step step
+                && (detailed || !step.ops().isEmpty())) {
             writeStep(stored, step);
         } else if (stored.record() instanceof StreamRecord.Activation activation) {
             startLine("activation", stored);
             json.writeStringProperty("repair_id", Long.toString(activation.repairId()));
             json.writeNumberProperty("epoch", activation.epoch());
             Json.endLine(json);
+        } else if (detailed && stored.record() instanceof StreamRecord.Compensated compensated) {
+            writeCompensation(stored, compensated);
         }
+    }
+
+    private void writeCompensation(StoredRecord stored, StreamRecord.Compensated compensated) {
+        startLine("compensation", stored);
+        json.writeStringProperty("key", compensated.key());
+        json.writeNumberProperty("epoch", compensated.epoch());
+        json.writeArrayPropertyStart("changes");
+        for (StreamRecord.FieldChange change : compensated.changes()) {
+            json.writeStartObject().writeStringProperty("field", change.field());
+            Json.writeValue(json, "before", change.before());
+            Json.writeValue(json, "after", change.after());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        Json.endLine(json);
     }
 
     private void startLine(String type, StoredRecord stored) {
@@ -52,22 +72,23 @@ final class HistoryJson {
         }
         startLine("step", stored);
         json.writeStringProperty("request_id", Ids.formatRequestId(request.id()));
-        json.writeStringProperty(
-                "parent_request_id", request.parentId() == Ids.NONE ? null : Ids.formatRequestId(request.parentId()));
+        json.writeStringProperty("parent_request_id", Json.formatRequestId(request.parentId()));
         json.writeStringProperty("call_path", step.callPath());
-        json.writeStringProperty(
-                "trace_id",
-                request.traceId().equals(TraceId.NONE)
-                        ? null
-                        : request.traceId().toString());
+        json.writeStringProperty("trace_id", Json.formatTraceId(request.traceId()));
         json.writeStringProperty("principal", request.principal());
         json.writeStringProperty("key", step.key());
         json.writeStringProperty("handler", step.handler());
         json.writeStringProperty("time", formattedTime);
+        if (detailed && step.outcome() != null) {
+            json.writeStringProperty("outcome", Json.formatConstant(step.outcome()));
+        }
         json.writeArrayPropertyStart("ops");
         for (Op op : step.ops()) {
             json.writeStartObject();
             writeOp(op);
+            if (detailed) {
+                writeOpDetails(op);
+            }
             json.writeEndObject();
         }
         json.writeEndArray();
@@ -97,6 +118,18 @@ final class HistoryJson {
                 json.writeStringProperty("op", "emit")
                         .writeStringProperty("effect_id", Ids.formatEffectId(emit.effectId()))
                         .writeStringProperty("type", emit.type());
+        }
+    }
+
+    private void writeOpDetails(Op op) {
+        if (op instanceof Op.Write write) {
+            Json.writeValue(json, "before", write.before());
+        } else if (op instanceof Op.Send send) {
+            json.writeStringProperty("service", send.service())
+                    .writeStringProperty("key", send.key())
+                    .writeStringProperty("handler", send.handler());
+        } else if (op instanceof Op.Emit emit) {
+            json.writePOJOProperty("payload", Json.parseDocument(emit.payload()));
         }
     }
 

@@ -65,7 +65,12 @@ final class LayoutEndpoints {
     private Handler createHandler(Function<Context, MetadataCommand> parseRequest) {
         return routing.onCoordinator(LeaderClient.LONG_TIMEOUT, context -> {
             readStatus(); // Only the coordinator's cluster file counts.
-            local.submit(parseRequest.apply(context));
+            MetadataCommand command = parseRequest.apply(context);
+            if (command instanceof MetadataCommand.LayoutCommand) {
+                local.submit(context, "layout.change", "cluster", context.path() + " " + context.body(), command);
+            } else {
+                local.submit(command);
+            }
             Json.respond(context, createJson(readStatus()));
         });
     }

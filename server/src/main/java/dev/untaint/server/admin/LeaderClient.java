@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the admin API of a group's leader. A node that does not lead answers a forwarded call with 503, so the client
@@ -42,10 +43,16 @@ final class LeaderClient implements AutoCloseable {
             .executor(Executors.newVirtualThreadPerTaskExecutor())
             .build();
     private final Supplier<ClusterFile> cluster;
+    private final String rootAuthorization;
     private final Map<Integer, Integer> leaderReplicas = new ConcurrentHashMap<>();
 
     LeaderClient(Supplier<ClusterFile> cluster) {
         this.cluster = cluster;
+        rootAuthorization = AccessControl.SCHEME + cluster.get().readAdminToken();
+    }
+
+    String getRootAuthorization() {
+        return rootAuthorization;
     }
 
     static boolean isForwarded(Context context) {
@@ -55,8 +62,13 @@ final class LeaderClient implements AutoCloseable {
     /** Sends the call of {@code context} to the leader of {@code group}, and relays the response. */
     void forward(Context context, int group, Duration timeout) throws IOException {
         String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
-        HttpResponse<InputStream> response =
-                send(context, group, context.method().name(), target, context.bodyAsBytes(), timeout);
+        HttpResponse<InputStream> response = send(
+                Objects.requireNonNull(context.header(Header.AUTHORIZATION)),
+                group,
+                context.method().name(),
+                target,
+                context.bodyAsBytes(),
+                timeout);
         try (InputStream body = response.body()) {
             context.status(response.statusCode());
             response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
@@ -64,14 +76,23 @@ final class LeaderClient implements AutoCloseable {
         }
     }
 
-    /** Returns the body of a successful GET on behalf of the caller of {@code context}, or throws the error. */
-    InputStream get(Context context, int group, String target, Duration timeout) throws IOException {
-        return call(context, group, "GET", target, timeout);
+    /** Returns the body of a successful GET with this node's own token, or throws the error. */
+    InputStream get(int group, String target, Duration timeout) throws IOException {
+        return call(group, "GET", target, null, timeout);
     }
 
-    /** As {@link #get}, for any method without a request body. */
-    InputStream call(Context context, int group, String method, String target, Duration timeout) throws IOException {
-        HttpResponse<InputStream> response = send(context, group, method, target, new byte[0], timeout);
+    /** As {@link #get}, for any method. {@code request} is sent as JSON. */
+    InputStream call(int group, String method, String target, @Nullable Object request, Duration timeout)
+            throws IOException {
+        return callAs(rootAuthorization, group, method, target, request, timeout);
+    }
+
+    /** As {@link #call}, with the given value of the {@code Authorization} header. */
+    InputStream callAs(
+            String authorization, int group, String method, String target, @Nullable Object request, Duration timeout)
+            throws IOException {
+        byte[] encoded = request == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(request);
+        HttpResponse<InputStream> response = send(authorization, group, method, target, encoded, timeout);
         if (response.statusCode() == HttpStatus.OK.getCode()) {
             return response.body();
         }
@@ -85,7 +106,7 @@ final class LeaderClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(
-            Context context, int group, String method, String target, byte[] body, Duration timeout) {
+            String authorization, int group, String method, String target, byte[] body, Duration timeout) {
         List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
         int first = leaderReplicas.getOrDefault(group, 0);
         List<String> failures = new ArrayList<>();
@@ -93,7 +114,7 @@ final class LeaderClient implements AutoCloseable {
             LogNodeConfig node = replicas.get((first + count) % replicas.size());
             HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
                     .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-                    .header(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION)))
+                    .header(Header.AUTHORIZATION, authorization)
                     .header(FORWARDED_HEADER, "true")
                     .timeout(timeout)
                     .build();

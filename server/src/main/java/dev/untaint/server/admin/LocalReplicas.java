@@ -1,11 +1,13 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.server.replica.NodeReplicas;
+import io.javalin.http.Context;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,10 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Lets the admin API's threads ask this node's state machines, which live on the owner thread. */
 final class LocalReplicas {
     private static final long TIMEOUT_SECONDS = 5;
+    private static final int MAX_AUDIT_TEXT_LENGTH = 2_000;
 
     private final NodeReplicas replicas;
 
@@ -51,6 +55,32 @@ final class LocalReplicas {
             case CommandResult.Conflict(String message) -> throw ApiException.createConflict(message);
             case CommandResult.Unavailable _ -> throw ApiException.createUnavailable("the coordinator changed");
         };
+    }
+
+    /** As {@link #submit(MetadataCommand)}, with an entry in the audit log in the name of the caller. */
+    long submit(Context context, String action, String target, String details, MetadataCommand command) {
+        return submitAs(AccessControl.getIdentity(context).name(), action, target, details, command);
+    }
+
+    long submitAs(String actor, String action, String target, String details, MetadataCommand command) {
+        var audited = new AuditEntry.Action(getClusterTimeMillis(), actor, action, truncate(target), truncate(details));
+        return submit(new MetadataCommand.Audited(audited, MetadataCommand.CODEC.encode(command)));
+    }
+
+    private static String truncate(String text) {
+        return text.length() <= MAX_AUDIT_TEXT_LENGTH ? text : text.substring(0, MAX_AUDIT_TEXT_LENGTH) + "...";
+    }
+
+    /** Returns the status of a repair on the coordinator, or throws 404. */
+    RepairStatus getStatus(long repairId) {
+        Supplier<Optional<RepairStatus>> read =
+                () -> readCoordinator(coordinator -> Optional.ofNullable(coordinator.findStatus(repairId)));
+        return read.get()
+                .or(() -> {
+                    submit(new MetadataCommand.Barrier()); // A deposed coordinator lacks the newest repairs.
+                    return read.get();
+                })
+                .orElseThrow(() -> ApiException.createNotFound("repair " + repairId + " does not exist"));
     }
 
     /** Returns the durable status that this node's replica of the metadata group has, even as a follower. */

@@ -2,7 +2,9 @@ package dev.untaint.server.admin;
 
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.repair.Selector;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -12,11 +14,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The calls that create, change and show repairs. The coordinator answers them. */
 final class RepairEndpoints {
@@ -29,20 +30,24 @@ final class RepairEndpoints {
             boolean apply,
             @Nullable String idempotencyKey) {}
 
-    private record ApplyRequest(@Nullable Long maxTaintedRequests) {}
+    private record SelectionRequest(@Nullable SelectorJson selector) {}
 
     private final LeaderClient leaders;
     private final LocalReplicas local;
     private final Routing routing;
+    private final SelectorResolver resolver;
+    private final ProgressEstimator estimator = new ProgressEstimator();
 
-    RepairEndpoints(LocalReplicas local, Routing routing, LeaderClient leaders) {
-        this.leaders = leaders;
-        this.local = local;
-        this.routing = routing;
+    RepairEndpoints(AdminServices services) {
+        leaders = services.leaders();
+        local = services.local();
+        routing = services.routing();
+        resolver = new SelectorResolver(services);
     }
 
     void register(RoutesConfig routes) {
-        routes.post("/v1/repairs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::createRepair));
+        routes.post("/v1/repairs", this::routeCreation);
+        routes.post(AccessControl.SELECTIONS_PATH, this::checkSelection);
         routes.post("/v1/repairs/{id}/apply", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::applyRepair));
         routes.post("/v1/repairs/{id}/cancel", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::cancelRepair));
         routes.get("/v1/repairs", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::listRepairs));
@@ -61,11 +66,30 @@ final class RepairEndpoints {
         }
     }
 
-    private void createRepair(Context context) {
-        CreateRequest request = Json.MAPPER.readValue(context.bodyAsBytes(), CreateRequest.class);
-        if (request == null || request.selector == null) {
+    private static SelectorJson requireSelector(@Nullable SelectorJson selector) {
+        if (selector == null) {
             throw ApiException.createInvalid("the body needs a selector");
         }
+        return selector;
+    }
+
+    private void checkSelection(Context context) throws Exception {
+        SelectorJson selector = requireSelector(Json.readBody(context, SelectionRequest.class).selector);
+        Json.respond(
+                context,
+                resolver.resolve(selector, local.getClusterTimeMillis()).counts());
+    }
+
+    private void routeCreation(Context context) throws Exception {
+        CreateRequest request = Json.readBody(context, CreateRequest.class);
+        Duration timeout = requireSelector(request.selector).needsResolution()
+                ? SelectorResolver.TIMEOUT
+                : LeaderClient.LONG_TIMEOUT;
+        routing.onCoordinator(timeout, _ -> createRepair(context, request)).handle(context);
+    }
+
+    private void createRepair(Context context, CreateRequest request) throws Exception {
+        SelectorJson terms = requireSelector(request.selector);
         String key = Objects.requireNonNullElse(request.idempotencyKey, "");
         if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
             throw ApiException.createInvalid(
@@ -74,23 +98,41 @@ final class RepairEndpoints {
         long nowMillis = local.getAgreedTimeMillis();
         long digest =
                 UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
-        long id = local.submit(new MetadataCommand.Create(
-                request.selector.toSelector(nowMillis), request.apply, key, digest, nowMillis));
+        Selector selector = terms.toSelector(nowMillis);
+        if (terms.needsResolution()) {
+            local.submit(new MetadataCommand.Barrier()); // Only the coordinator spends time on the resolution.
+            selector = resolver.resolve(terms, nowMillis).selector();
+        }
+        String criteria = terms.describeCriteria();
+        ObjectNode details =
+                RepairStatusJson.describeSelector(selector, criteria).put("apply", request.apply);
+        long id = local.submit(
+                context,
+                "repair.create",
+                "",
+                details.toString(),
+                new MetadataCommand.Create(selector, criteria, request.apply, key, digest, nowMillis));
         Json.respond(context, Map.of("id", Long.toString(id)));
     }
 
     private void applyRepair(Context context) {
-        byte[] body = context.bodyAsBytes();
-        ApplyRequest request = body.length == 0 ? null : Json.MAPPER.readValue(body, ApplyRequest.class);
-        long maxTainted = request == null
-                ? Long.MAX_VALUE
-                : Objects.requireNonNullElse(request.maxTaintedRequests, Long.MAX_VALUE);
-        local.submit(new MetadataCommand.Apply(getRepairId(context), maxTainted));
+        ApplyBound bound =
+                context.bodyAsBytes().length == 0 ? ApplyBound.DEFAULT : Json.readBody(context, ApplyBound.class);
+        Repair repair = findStatus(context).repair();
+        long maxTainted = bound.computeMaxTaintedRequests(repair);
+        local.submit(
+                context,
+                "repair.apply",
+                "repair " + repair.id(),
+                maxTainted == Long.MAX_VALUE ? "unbounded" : "at most " + maxTainted + " tainted requests",
+                new MetadataCommand.Apply(repair.id(), maxTainted));
         respondWithStatus(context, findStatus(context));
     }
 
     private void cancelRepair(Context context) {
-        local.submit(new MetadataCommand.Cancel(getRepairId(context), "cancelled by an administrator"));
+        long id = getRepairId(context);
+        String reason = "cancelled by " + AccessControl.getIdentity(context).name();
+        local.submit(context, "repair.cancel", "repair " + id, "", new MetadataCommand.Cancel(id, reason));
         respondWithStatus(context, findStatus(context));
     }
 
@@ -99,8 +141,8 @@ final class RepairEndpoints {
         long nowMillis = local.getClusterTimeMillis();
         try (JsonGenerator json = Json.MAPPER.createGenerator(
                 context.contentType(Json.LINES_TYPE).res().getOutputStream())) {
-            statuses.forEach(status ->
-                    json.writePOJO(RepairStatusJson.create(status, nowMillis)).writeRaw('\n'));
+            statuses.forEach(
+                    status -> json.writePOJO(createJson(status, nowMillis)).writeRaw('\n'));
         }
     }
 
@@ -119,15 +161,7 @@ final class RepairEndpoints {
     }
 
     private RepairStatus findStatus(Context context) {
-        long id = getRepairId(context);
-        Supplier<Optional<RepairStatus>> read =
-                () -> local.readCoordinator(coordinator -> Optional.ofNullable(coordinator.findStatus(id)));
-        return read.get()
-                .or(() -> {
-                    local.submit(new MetadataCommand.Barrier()); // A deposed coordinator lacks the newest repairs.
-                    return read.get();
-                })
-                .orElseThrow(() -> ApiException.createNotFound("repair " + id + " does not exist"));
+        return local.getStatus(getRepairId(context));
     }
 
     /** Waits for an election. After that, no repair can make progress, so it shows as blocked on the metadata group. */
@@ -147,8 +181,8 @@ final class RepairEndpoints {
         try {
             getReplicaStatus(context);
         } catch (ApiException _) {
-            try (InputStream body = leaders.get(
-                    context, LeaderClient.COORDINATOR, context.path() + "/replica", LeaderClient.SHORT_TIMEOUT)) {
+            try (InputStream body =
+                    leaders.get(LeaderClient.COORDINATOR, context.path() + "/replica", LeaderClient.SHORT_TIMEOUT)) {
                 Json.respond(context, Json.MAPPER.readTree(body));
             } catch (ApiException _) {
                 Json.respond(context, RepairStatusJson.createWithoutQuorum(getRepairId(context)));
@@ -163,6 +197,10 @@ final class RepairEndpoints {
     }
 
     private void respondWithStatus(Context context, RepairStatus status) {
-        Json.respond(context, RepairStatusJson.create(status, local.getClusterTimeMillis()));
+        Json.respond(context, createJson(status, local.getClusterTimeMillis()));
+    }
+
+    private ObjectNode createJson(RepairStatus status, long nowMillis) {
+        return RepairStatusJson.create(status, nowMillis).putPOJO("progress", estimator.estimate(status, nowMillis));
     }
 }

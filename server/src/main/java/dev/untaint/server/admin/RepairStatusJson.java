@@ -27,10 +27,12 @@ final class RepairStatusJson {
                 .put("swept_fields", status.sweptFields())
                 .put("effects", status.counts().effects())
                 .put("created_at", Json.formatTime(repair.createdMillis()));
-        addSelector(json.putObject("selector"), repair.selector());
+        json.set("selector", describeSelector(repair.selector(), repair.criteria()));
+        json.putNull("max_tainted_requests").putNull("planned_requests");
         Repair.Plan plan = repair.plan();
         if (plan != null) {
-            json.put("plan_seconds", plan.durationMillis() / 1000.0);
+            json.put("plan_seconds", plan.durationMillis() / 1000.0)
+                    .put("planned_requests", plan.counts().taintedRequests());
         }
         List<String> warnings = new ArrayList<>();
         if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
@@ -48,6 +50,8 @@ final class RepairStatusJson {
                 json.put("longest_hold_millis", done.longestHoldMillis())
                         .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
+            case Repair.Queued(long _, long maxTainted)
+            when maxTainted != Long.MAX_VALUE -> json.put("max_tainted_requests", maxTainted);
             case Repair.Queued _, Repair.Committed _ -> {}
         }
         return json.putPOJO("warnings", warnings);
@@ -70,13 +74,15 @@ final class RepairStatusJson {
                 .putPOJO("blocked_on", blockedOn);
     }
 
-    private static void addSelector(ObjectNode json, Selector selector) {
+    static ObjectNode describeSelector(Selector selector, String criteria) {
         long[] requestIds = selector.requestIds();
         List<TraceId> traceIds = selector.traceIds();
-        json.put("principal", selector.principal())
+        return Json.createObject()
+                .put("principal", selector.principal())
                 .put("from", selector.fromMillis() == 0 ? null : Json.formatTime(selector.fromMillis()))
                 .put("to", Json.formatTime(selector.toMillis()))
                 .put("request_id_count", requestIds == null ? null : (Integer) requestIds.length)
-                .put("trace_id_count", traceIds == null ? null : (Integer) traceIds.size());
+                .put("trace_id_count", traceIds == null ? null : (Integer) traceIds.size())
+                .put("criteria", criteria.isEmpty() ? null : criteria);
     }
 }

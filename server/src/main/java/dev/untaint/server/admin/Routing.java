@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
@@ -16,7 +15,12 @@ import tools.jackson.core.JsonGenerator;
 final class Routing {
     /** Writes the lines of one log group. */
     interface ListWriter {
-        void write(JsonGenerator json);
+        void write(JsonGenerator json) throws Exception;
+    }
+
+    /** Checks a call, and returns what writes its lines. */
+    interface ListFactory {
+        ListWriter create(Context context) throws Exception;
     }
 
     private static final String GROUP_PARAMETER = "group";
@@ -45,11 +49,7 @@ final class Routing {
                 onCluster.handle(context);
                 return;
             }
-            int group = IntStream.range(0, getGroupCount())
-                    .filter(candidate -> text.equals(Integer.toString(candidate)))
-                    .findFirst()
-                    .orElseThrow(() ->
-                            ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
+            int group = parseGroup(text);
             if (group == node.getGroup()) {
                 runOnLeader(context, group, timeout, onGroup);
             } else {
@@ -63,11 +63,11 @@ final class Routing {
      *
      * @param prepareList runs on a group's leader, and throws any error before the response starts
      */
-    Handler asGroupList(Function<Context, ListWriter> prepareList) {
+    Handler asGroupList(ListFactory prepareList) {
         return byGroup(
                 LeaderClient.LONG_TIMEOUT,
                 context -> {
-                    ListWriter writer = prepareList.apply(context);
+                    ListWriter writer = prepareList.create(context);
                     boolean compressed = setListType(context);
                     context.res().flushBuffer();
                     OutputStream out = context.res().getOutputStream();
@@ -99,16 +99,41 @@ final class Routing {
     /** Makes the call of {@code context} on one group, without its body. */
     InputStream callGroup(Context context, int group, Duration timeout) throws IOException {
         String query = context.queryString() == null ? "" : "&" + context.queryString();
-        return leaders.call(
-                context,
-                group,
-                context.method().name(),
-                context.path() + "?" + GROUP_PARAMETER + "=" + group + query,
-                timeout);
+        return leaders.call(group, context.method().name(), addGroup(context.path(), group) + query, null, timeout);
+    }
+
+    /** Returns {@code target} with the parameter that makes it a call on one group. */
+    static String addGroup(String target, int group) {
+        return target + (target.contains("?") ? "&" : "?") + GROUP_PARAMETER + "=" + group;
+    }
+
+    static boolean isGroupCall(Context context) {
+        return context.queryParam(GROUP_PARAMETER) != null;
+    }
+
+    /** Serves a call that only nodes make, always with the parameter {@code group}. */
+    Handler onGroup(Handler handler) {
+        return byGroup(LeaderClient.LONG_TIMEOUT, handler, _ -> {
+            throw ApiException.createInvalid("the call needs the parameter " + GROUP_PARAMETER);
+        });
     }
 
     int getGroupCount() {
         return node.topology().get().getGroupCount();
+    }
+
+    /** Returns the group that the call names, or else all groups. */
+    int[] selectGroups(Context context) {
+        String text = context.queryParam(GROUP_PARAMETER);
+        return text == null ? IntStream.range(0, getGroupCount()).toArray() : new int[] {parseGroup(text)};
+    }
+
+    private int parseGroup(String text) {
+        return IntStream.range(0, getGroupCount())
+                .filter(candidate -> text.equals(Integer.toString(candidate)))
+                .findFirst()
+                .orElseThrow(() ->
+                        ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
     }
 
     private void runOnLeader(Context context, int group, Duration timeout, Handler handler) throws Exception {

@@ -10,6 +10,7 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaOptions;
@@ -18,6 +19,7 @@ import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final NodeHost host;
     private final LogNodeConfig config;
     private final LogNodeContext context;
+    private final ShardInspections inspections;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
     private volatile int fileGroupCount;
@@ -64,6 +67,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
                 clusterFile.settings().maxClosureRequests(),
                 Runtime.getRuntime().maxMemory() / 100 * TRACER_HEAP_PERCENT);
+        inspections = new ShardInspections(context, host.getLoop());
     }
 
     /** Returns the layout that this node's log group has applied. Any thread may call. */
@@ -147,6 +151,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             if (coordinator != null) {
                 coordinator.onReport(senderNodeId, report);
             }
+        } else if (message instanceof InspectionMessage.Inspected answer) {
+            inspections.onAnswer(senderNodeId, answer);
         } else if (groupMachine != null) {
             groupMachine.onMessage(senderNodeId, message);
         }
@@ -175,6 +181,14 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public LogNodeContext getContext() {
         return context;
+    }
+
+    public ShardInspections getInspections() {
+        return inspections;
+    }
+
+    public Path getDataDirectory() {
+        return config.dataDirectory();
     }
 
     public String getNodeName() {

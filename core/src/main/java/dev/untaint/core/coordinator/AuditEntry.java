@@ -1,0 +1,12 @@
+package dev.untaint.core.coordinator;
+
+/** One entry of the audit log. {@code outcome} is {@link #ACCEPTED}, or why the action was refused. */
+public record AuditEntry(long sequence, Action action, String outcome) {
+    public static final String ACCEPTED = "accepted";
+
+    /** The name of the action that only reads, and that a viewer can therefore repeat at will. */
+    public static final String EXPORT = "export";
+
+    /** What an administrator asked for. An empty {@code target} stands for the repair that the action creates. */
+    public record Action(long timeMillis, String actor, String name, String target, String details) {}
+}

@@ -1,0 +1,43 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The read-only questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119. */
+public sealed interface InspectionMessage extends Message {
+    /** With {@code flush}, the answer waits until earlier query reads are durable and earlier writes are stored. */
+    @Tag(112)
+    record Inspect(long inspectionId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects)
+            implements InspectionMessage {}
+
+    /** {@code keys} and {@code effects} are in the order of the question. */
+    @Tag(113)
+    record Inspected(
+            long inspectionId, boolean hasRules, Counters counters, List<KeyResult> keys, List<EffectState> effects)
+            implements InspectionMessage {}
+
+    /** Asks for the clean values of a key's fields, and for the rules that the key breaks with them in place. */
+    record KeyPreview(String key, List<FeedItem.Compensation> compensations) {}
+
+    /** {@code violations} has the names of the broken rules, and why anything could not be evaluated. */
+    record KeyResult(List<CleanValue> values, List<String> violations) {}
+
+    /** {@code value} is null if an operation is unknown or failed. */
+    record CleanValue(@Nullable Value value) {}
+
+    record EffectPreview(long effectId, String type) {}
+
+    /** What a repair would find of an effect now. */
+    enum EffectState {
+        PENDING,
+        COMPENSABLE,
+        IRREVERSIBLE,
+        UNKNOWN
+    }
+
+    /** The counts since the start of the shard's process, at its {@code monotonicMillis}. */
+    record Counters(long monotonicMillis, long requests, long calls, long lostQueryReads) {}
+}

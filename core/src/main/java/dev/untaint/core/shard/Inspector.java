@@ -1,0 +1,135 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.InspectionMessage.CleanValue;
+import dev.untaint.core.message.InspectionMessage.Counters;
+import dev.untaint.core.message.InspectionMessage.EffectPreview;
+import dev.untaint.core.message.InspectionMessage.EffectState;
+import dev.untaint.core.message.InspectionMessage.Inspect;
+import dev.untaint.core.message.InspectionMessage.Inspected;
+import dev.untaint.core.message.InspectionMessage.KeyPreview;
+import dev.untaint.core.message.InspectionMessage.KeyResult;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+
+/**
+ * Answers the admin API's questions that need the service's code or the shard's state. It changes nothing and takes no
+ * key lock: keys are read from the store in the background, so they may lag the newest writes. A shard that is not
+ * serving, or has too many questions in progress, stays silent.
+ */
+final class Inspector {
+    private static final int MAX_ACTIVE_INSPECTIONS = 64;
+    private static final long FLUSH_POLL_MILLIS = 20;
+    private static final long FLUSH_TIMEOUT_MILLIS = 1_000;
+
+    private final Session session;
+    private final ShardContext context;
+    private int activeCount;
+
+    Inspector(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    void onInspect(int senderNodeId, Inspect question) {
+        long now = context.getMonotonicMillis();
+        if (!NodeIds.isLogNode(senderNodeId) || !session.isServing(now) || activeCount >= MAX_ACTIVE_INSPECTIONS) {
+            return;
+        }
+        activeCount++;
+        Runnable answer = () -> evaluateKeys(senderNodeId, question);
+        if (question.flush()) {
+            session.queryBuffer.flush();
+            awaitFlush(session.stream.getLastPosition(), now + FLUSH_TIMEOUT_MILLIS, answer);
+        } else {
+            answer.run();
+        }
+    }
+
+    private void awaitFlush(long position, long deadlineMillis, Runnable action) {
+        boolean flushed = !session.queryBuffer.isCompressing() && session.storeWriter.getAppliedPosition() >= position;
+        if (flushed || context.getMonotonicMillis() >= deadlineMillis) {
+            session.stream.runWhenDurable(session.stream.getLastPosition(), action);
+        } else {
+            session.schedule(FLUSH_POLL_MILLIS, () -> awaitFlush(position, deadlineMillis, action));
+        }
+    }
+
+    private void evaluateKeys(int senderNodeId, Inspect question) {
+        if (question.keys().isEmpty()) {
+            sendAnswer(senderNodeId, question, List.of());
+            return;
+        }
+        session.submit(
+                () -> question.keys().stream().map(this::evaluateKey).toList(),
+                keys -> sendAnswer(senderNodeId, question, keys),
+                error -> {
+                    activeCount--;
+                    session.onStoreError(error);
+                });
+    }
+
+    private KeyResult evaluateKey(KeyPreview preview) {
+        List<CleanValue> values = new ArrayList<>();
+        List<String> violations = new ArrayList<>();
+        for (FeedItem.Compensation compensation : preview.compensations()) {
+            try {
+                values.add(new CleanValue(Compensations.computeCleanValue(context.code, compensation)));
+            } catch (StepException error) {
+                values.add(new CleanValue(null));
+                violations.add(String.valueOf(error.getMessage()));
+            }
+        }
+        if (violations.isEmpty() && context.code.hasRules()) {
+            violations.addAll(checkRules(preview, values));
+        }
+        return new KeyResult(values, violations);
+    }
+
+    private List<String> checkRules(KeyPreview preview, List<CleanValue> values) {
+        NavigableMap<String, Value> fields;
+        try {
+            fields = new KeyState(preview.key(), context.store).getAll();
+        } catch (StepException error) {
+            return List.of("the rules were not evaluated: " + error.getMessage());
+        }
+        for (int index = 0; index < values.size(); index++) {
+            fields.put(
+                    preview.compensations().get(index).field(),
+                    Objects.requireNonNull(values.get(index).value()));
+        }
+        fields.values().removeIf(value -> value instanceof Value.Absent);
+        return context.code.findBrokenRules(preview.key(), fields);
+    }
+
+    private void sendAnswer(int receiverNodeId, Inspect question, List<KeyResult> keys) {
+        activeCount--;
+        Map<Counter, Long> counts = context.getCounts();
+        Counters counters = new Counters(
+                context.getMonotonicMillis(),
+                counts.getOrDefault(Counter.REQUESTS_ADMITTED, 0L),
+                counts.getOrDefault(Counter.CALLS, 0L),
+                counts.getOrDefault(Counter.QUERY_READS_LOST, 0L));
+        List<EffectState> effects =
+                question.effects().stream().map(this::getEffectState).toList();
+        context.environment
+                .network()
+                .send(
+                        receiverNodeId,
+                        new Inspected(question.inspectionId(), context.code.hasRules(), counters, keys, effects));
+    }
+
+    private EffectState getEffectState(EffectPreview effect) {
+        return switch (session.effects.getState(effect.effectId())) {
+            case NOT_ATTEMPTED -> EffectState.PENDING;
+            case ATTEMPTING, ATTEMPTED -> EffectState.UNKNOWN;
+            case EXECUTED ->
+                context.code.hasCompensator(effect.type()) ? EffectState.COMPENSABLE : EffectState.IRREVERSIBLE;
+        };
+    }
+}

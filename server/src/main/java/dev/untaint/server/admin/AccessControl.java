@@ -1,0 +1,134 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.coordinator.AdminToken;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates every call under {@code /v1/}, and lets only operators change anything. Every node knows the root
+ * token. The coordinator checks a named token at each call, so a revocation needs no cache to expire.
+ */
+final class AccessControl {
+    static final String SCHEME = "Bearer ";
+    static final String ROOT_NAME = "root";
+
+    /** The one POST that changes nothing. */
+    static final String SELECTIONS_PATH = "/v1/selections";
+
+    /** Only nodes, which have the root token, make the calls under this path. */
+    static final String INTERNAL_PATH = "/v1/internal/";
+
+    private static final String IDENTITY_PATH = "/v1/identity";
+    private static final String IDENTITY_ATTRIBUTE = "identity";
+    private static final String OPERATOR = Json.formatConstant(AdminToken.Role.OPERATOR);
+
+    /** The owner of a call's token. */
+    record Identity(String name, String role) {}
+
+    private final LocalReplicas local;
+    private final LeaderClient leaders;
+
+    AccessControl(AdminServices services) {
+        local = services.local();
+        leaders = services.leaders();
+    }
+
+    void register(RoutesConfig routes) {
+        routes.before("/v1/*", this::checkCall);
+        routes.get(IDENTITY_PATH, context -> Json.respond(context, getIdentity(context)));
+    }
+
+    static Identity getIdentity(Context context) {
+        return Objects.requireNonNull(context.attribute(IDENTITY_ATTRIBUTE));
+    }
+
+    static void requireOperator(Context context) {
+        Identity identity = getIdentity(context);
+        if (!identity.role.equals(OPERATOR)) {
+            throw new ApiException(
+                    HttpStatus.FORBIDDEN,
+                    "forbidden",
+                    "the call needs an operator's token, and " + identity.name + " is a " + identity.role);
+        }
+    }
+
+    /** A secret has 256 random bits, so a fast hash without salt cannot be reversed by search. */
+    static String hashSecret(String secret) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException error) {
+            throw new IllegalStateException("every JDK has SHA-256", error);
+        }
+    }
+
+    private void checkCall(Context context) throws IOException {
+        Identity identity = findIdentity(context, Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), ""));
+        if (identity == null) {
+            context.header(Header.WWW_AUTHENTICATE, SCHEME.strip());
+            throw new ApiException(
+                    HttpStatus.UNAUTHORIZED,
+                    "unauthorized",
+                    "the call needs the header Authorization: Bearer TOKEN, with a valid token");
+        }
+        context.attribute(IDENTITY_ATTRIBUTE, identity);
+        if ((Routing.isGroupCall(context) || context.path().startsWith(INTERNAL_PATH))
+                && !identity.name.equals(ROOT_NAME)) {
+            throw new ApiException(HttpStatus.FORBIDDEN, "forbidden", "the call needs the root token");
+        }
+        if (!context.method().equals(HandlerType.GET) && !context.path().equals(SELECTIONS_PATH)) {
+            requireOperator(context);
+        }
+    }
+
+    private @Nullable Identity findIdentity(Context context, String authorization) throws IOException {
+        if (MessageDigest.isEqual(
+                authorization.getBytes(StandardCharsets.UTF_8),
+                leaders.getRootAuthorization().getBytes(StandardCharsets.UTF_8))) {
+            return new Identity(ROOT_NAME, OPERATOR);
+        }
+        if (!authorization.startsWith(SCHEME)
+                || !TokenEndpoints.isWellFormed(authorization.substring(SCHEME.length()))) {
+            return null;
+        }
+        String hash = hashSecret(authorization.substring(SCHEME.length()));
+        try {
+            return local
+                    .readCoordinator(
+                            coordinator -> coordinator.getAdminRecords().listTokens())
+                    .stream()
+                    .filter(token -> token.secretHash().equals(hash))
+                    .map(token -> new Identity(token.name(), Json.formatConstant(token.role())))
+                    .findAny()
+                    .orElse(null);
+        } catch (ApiException error) {
+            if (LeaderClient.isForwarded(context)) {
+                throw error;
+            }
+            return askCoordinator(authorization);
+        }
+    }
+
+    private @Nullable Identity askCoordinator(String authorization) throws IOException {
+        try (InputStream body = leaders.callAs(
+                authorization, LeaderClient.COORDINATOR, "GET", IDENTITY_PATH, null, LeaderClient.SHORT_TIMEOUT)) {
+            return Json.MAPPER.readValue(body, Identity.class);
+        } catch (ApiException error) {
+            if (error.getStatus() == HttpStatus.UNAUTHORIZED) {
+                return null;
+            }
+            throw error;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.untaint.server.admin;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a closure's requests and writes by service, handler and time. The buckets double whenever the times span too
+ * many, and stay aligned, so the cells of the groups add up exactly. One thread uses it at a time.
+ */
+final class Activity {
+    private static final int MAX_BUCKET_SPAN = 120;
+
+    /** The counts of one handler in the bucket that contains {@code timeMillis}. */
+    record Cell(String service, String handler, long timeMillis, long requests, long markedRequests, long writes) {
+        Cell add(Cell other) {
+            return new Cell(
+                    service,
+                    handler,
+                    timeMillis,
+                    requests + other.requests,
+                    markedRequests + other.markedRequests,
+                    writes + other.writes);
+        }
+    }
+
+    record HandlerCounts(String service, String handler, long requests, long markedRequests, long writes) {}
+
+    record Series(String service, List<Long> requests, List<Long> writes) {}
+
+    record Timeline(@Nullable String start, long bucketSeconds, List<Series> services) {}
+
+    private record CellKey(String service, String handler, long bucket) {}
+
+    private Map<CellKey, Cell> cells = new HashMap<>();
+    private long bucketMillis = 1_000;
+    private long minMillis = Long.MAX_VALUE;
+    private long maxMillis = Long.MIN_VALUE;
+
+    void add(Cell cell) {
+        minMillis = Math.min(minMillis, cell.timeMillis);
+        maxMillis = Math.max(maxMillis, cell.timeMillis);
+        while (countBuckets() > MAX_BUCKET_SPAN + 1) {
+            bucketMillis *= 2;
+            Collection<Cell> finerCells = cells.values();
+            cells = new HashMap<>();
+            finerCells.forEach(this::mergeCell);
+        }
+        mergeCell(cell);
+    }
+
+    Collection<Cell> getCells() {
+        return cells.values();
+    }
+
+    /** Returns the totals of each handler, the one with the most requests first. */
+    List<HandlerCounts> countByHandler() {
+        Map<CellKey, Cell> totals = new HashMap<>();
+        cells.values().forEach(cell -> totals.merge(new CellKey(cell.service, cell.handler, 0), cell, Cell::add));
+        return totals.values().stream()
+                .sorted(Comparator.comparingLong(Cell::requests)
+                        .reversed()
+                        .thenComparing(Cell::service)
+                        .thenComparing(Cell::handler))
+                .map(cell ->
+                        new HandlerCounts(cell.service, cell.handler, cell.requests, cell.markedRequests, cell.writes))
+                .toList();
+    }
+
+    Timeline createTimeline() {
+        long firstBucket = minMillis / bucketMillis;
+        Map<String, Series> series = new TreeMap<>();
+        cells.forEach((key, cell) -> {
+            Series target =
+                    series.computeIfAbsent(cell.service, service -> new Series(service, createZeros(), createZeros()));
+            int index = (int) (key.bucket - firstBucket);
+            target.requests.set(index, target.requests.get(index) + cell.requests);
+            target.writes.set(index, target.writes.get(index) + cell.writes);
+        });
+        return new Timeline(
+                cells.isEmpty() ? null : Json.formatTime(firstBucket * bucketMillis),
+                bucketMillis / 1_000,
+                List.copyOf(series.values()));
+    }
+
+    private long countBuckets() {
+        return maxMillis / bucketMillis - minMillis / bucketMillis + 1;
+    }
+
+    private List<Long> createZeros() {
+        return new ArrayList<>(Collections.nCopies((int) countBuckets(), 0L));
+    }
+
+    private void mergeCell(Cell cell) {
+        cells.merge(new CellKey(cell.service, cell.handler, cell.timeMillis / bucketMillis), cell, Cell::add);
+    }
+}

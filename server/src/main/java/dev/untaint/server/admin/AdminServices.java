@@ -1,0 +1,61 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.server.replica.NodeReplicas;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the endpoints of one node share. Every part is thread-safe. */
+record AdminServices(
+        NodeReplicas replicas,
+        LocalReplicas local,
+        LeaderClient leaders,
+        Routing routing,
+        GroupCalls groups,
+        ScanThreads scans,
+        Reports reports)
+        implements AutoCloseable {
+    static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
+        LocalReplicas local = new LocalReplicas(replicas);
+        LeaderClient leaders = new LeaderClient(cluster);
+        Routing routing = new Routing(replicas.getContext(), leaders);
+        GroupCalls groups = new GroupCalls(routing, leaders);
+        return new AdminServices(
+                replicas,
+                local,
+                leaders,
+                routing,
+                groups,
+                new ScanThreads(),
+                new Reports(local, groups, replicas.getDataDirectory()));
+    }
+
+    Topology getTopology() {
+        return replicas.getContext().topology().get();
+    }
+
+    /** Returns the shard that owns {@code key}, or throws 400 if {@code service} is unknown. */
+    ShardInfo getOwner(String service, String key) {
+        ShardInfo owner = getTopology().findOwner(service, key);
+        if (owner == null) {
+            throw ApiException.createInvalid("service " + service + " does not exist");
+        }
+        return owner;
+    }
+
+    /** Throws 400 if {@code service} is given and unknown. */
+    void checkService(@Nullable String service) {
+        if (service != null) {
+            getOwner(service, "");
+        }
+    }
+
+    @Override
+    public void close() {
+        reports.close();
+        scans.close();
+        leaders.close();
+    }
+}

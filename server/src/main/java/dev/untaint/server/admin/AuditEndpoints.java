@@ -1,0 +1,89 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.coordinator.AuditEntry;
+import dev.untaint.core.coordinator.MetadataCommand;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads the audit log, and records the exports that any node serves. */
+final class AuditEndpoints {
+    private static final String EXPORTS_PATH = AccessControl.INTERNAL_PATH + "exports";
+    private static final int MAX_SCANNED_ENTRIES = 10_000;
+    private static final List<String> COLUMNS =
+            List.of("sequence", "time", "actor", "action", "target", "details", "outcome");
+
+    private record Export(String actor, long repairId, String list) {}
+
+    private final LocalReplicas local;
+    private final Routing routing;
+
+    AuditEndpoints(AdminServices services) {
+        local = services.local();
+        routing = services.routing();
+    }
+
+    void register(RoutesConfig routes) {
+        routes.get("/v1/audit", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listEntries));
+        routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
+    }
+
+    /** Records that the caller of {@code context} exports a list of a repair. */
+    static void recordExport(LeaderClient leaders, Context context, long repairId, String list) throws IOException {
+        Export export = new Export(AccessControl.getIdentity(context).name(), repairId, list);
+        leaders.call(LeaderClient.COORDINATOR, "POST", EXPORTS_PATH, export, LeaderClient.LONG_TIMEOUT)
+                .close();
+    }
+
+    private void appendExport(Context context) {
+        Export export = Json.readBody(context, Export.class);
+        local.submitAs(
+                export.actor,
+                AuditEntry.EXPORT,
+                "repair " + export.repairId,
+                export.list,
+                new MetadataCommand.Barrier());
+        Json.respond(context, Map.of());
+    }
+
+    private void listEntries(Context context) throws Exception {
+        Predicate<JsonNode> filter = Parameters.createFilter(context, List.of("actor", "action", "target"));
+        Lists.respond(context, COLUMNS, (cursor, limit) -> readPage(cursor, limit, filter));
+    }
+
+    private Lists.Page readPage(@Nullable String cursor, int limit, Predicate<JsonNode> filter) {
+        long before = cursor == null ? Long.MAX_VALUE : Parameters.parseCount("cursor", cursor);
+        List<AuditEntry> entries = local.readCoordinator(
+                coordinator -> coordinator.getAdminRecords().listAuditEntries(before, MAX_SCANNED_ENTRIES));
+        List<ObjectNode> rows = new ArrayList<>();
+        int scannedCount = 0;
+        while (scannedCount < entries.size() && rows.size() < limit) {
+            ObjectNode row = createRow(entries.get(scannedCount++));
+            if (filter.test(row)) {
+                rows.add(row);
+            }
+        }
+        boolean hasMore = scannedCount < entries.size() || scannedCount == MAX_SCANNED_ENTRIES;
+        return new Lists.Page(
+                rows, hasMore ? Long.toString(entries.get(scannedCount - 1).sequence()) : null, null);
+    }
+
+    private static ObjectNode createRow(AuditEntry entry) {
+        AuditEntry.Action action = entry.action();
+        return Json.createObject()
+                .put("sequence", entry.sequence())
+                .put("time", Json.formatTime(action.timeMillis()))
+                .put("actor", action.actor())
+                .put("action", action.name())
+                .put("target", action.target())
+                .put("details", action.details())
+                .put("outcome", entry.outcome());
+    }
+}

@@ -1,0 +1,105 @@
+package dev.untaint.server.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Collects the parts of an answer from the leaders of the log groups. Thread-safe. */
+final class GroupCalls {
+    private static final ObjectReader ROW_READER =
+            Json.MAPPER.readerFor(ObjectNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    /** A call on one group. */
+    interface GroupCall<T> {
+        T call(int group) throws IOException;
+    }
+
+    private final Routing routing;
+    private final LeaderClient leaders;
+
+    GroupCalls(Routing routing, LeaderClient leaders) {
+        this.routing = routing;
+        this.leaders = leaders;
+    }
+
+    int getGroupCount() {
+        return routing.getGroupCount();
+    }
+
+    <T> T get(int group, String target, Class<T> type, Duration timeout) throws IOException {
+        try (InputStream body = leaders.get(group, Routing.addGroup(target, group), timeout)) {
+            return Json.MAPPER.readValue(body, type);
+        }
+    }
+
+    <T> List<T> getFromAll(String target, Class<T> type, Duration timeout) throws InterruptedException {
+        return callAll(group -> get(group, target, type, timeout));
+    }
+
+    /** Calls all groups at once, and returns their results in group order. */
+    <T> List<T> callAll(GroupCall<T> call) throws InterruptedException {
+        List<Callable<T>> calls = IntStream.range(0, getGroupCount())
+                .<Callable<T>>mapToObj(group -> () -> call.call(group))
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<T> results = new ArrayList<>();
+            for (Future<T> future : executor.invokeAll(calls)) {
+                if (future.state() == Future.State.FAILED) {
+                    throw future.exceptionNow() instanceof ApiException error
+                            ? error
+                            : ApiException.createUnavailable(
+                                    future.exceptionNow().toString());
+                }
+                results.add(future.resultNow());
+            }
+            return results;
+        }
+    }
+
+    /** Passes the rows of one group's list to {@code sink}. The call is a POST if it has a {@code request}. */
+    void forEachRow(int group, String target, @Nullable Object request, Consumer<ObjectNode> sink) throws IOException {
+        String method = request == null ? "GET" : "POST";
+        try (InputStream body = leaders.call(
+                        group, method, Routing.addGroup(target, group), request, LeaderClient.LONG_TIMEOUT);
+                MappingIterator<ObjectNode> rows = ROW_READER.readValues(body)) {
+            while (rows.hasNextValue()) {
+                sink.accept(rows.nextValue());
+            }
+        }
+    }
+
+    /** Returns the rows of all groups, which are read one after the other. */
+    Lists.RowSource concatenate(String target) {
+        return sink -> {
+            for (int group = 0; group < getGroupCount(); group++) {
+                forEachRow(group, target, null, sink);
+            }
+        };
+    }
+
+    /** Reads the lists of all groups at once, and passes their rows to {@code sink} one at a time. */
+    void interleave(String target, @Nullable Object request, Consumer<ObjectNode> sink) throws InterruptedException {
+        Object lock = new Object();
+        callAll(group -> {
+            forEachRow(group, target, request, row -> {
+                synchronized (lock) {
+                    sink.accept(row);
+                }
+            });
+            return group;
+        });
+    }
+}

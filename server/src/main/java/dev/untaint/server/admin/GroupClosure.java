@@ -1,0 +1,92 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.ClosurePreview;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * A repair's closure with the history of this node's log group. It holds only immutable data, so any thread may use it.
+ *
+ * @param earlierClosures the committed repairs before it, in epoch order
+ */
+record GroupClosure(
+        int group,
+        Topology topology,
+        History history,
+        Closure closure,
+        List<Closure> earlierClosures,
+        boolean committed) {
+    /** Reads the closure of the call's repair, or throws why this node cannot serve it. */
+    static GroupClosure read(AdminServices services, Context context) {
+        long repairId = RepairEndpoints.getRepairId(context);
+        return services.local().readGroup(group -> {
+            Closure closure = group.findClosure(repairId);
+            boolean committed = group.hasCommitted(repairId);
+            if (committed
+                    && (closure == null
+                            || closure.endOffset() < group.getHistory().getStartOffset())) {
+                throw new ApiException(
+                        HttpStatus.GONE, "expired", "the records of repair " + repairId + " have expired");
+            }
+            if (closure == null) {
+                throw ApiException.createUnavailable("the closure of repair " + repairId + " is being traced");
+            }
+            return new GroupClosure(
+                    services.replicas().getContext().getGroup(),
+                    services.getTopology(),
+                    group.getHistory(),
+                    closure,
+                    group.getClosuresBefore(closure.epoch()),
+                    committed);
+        });
+    }
+
+    /** Returns whether the history still has every write of the members, which a replay needs. */
+    boolean isReplayable() {
+        return closure.firstOffset() >= history.getStartOffset();
+    }
+
+    ClosurePreview createPreview() {
+        return new ClosurePreview(history, topology, closure, earlierClosures);
+    }
+
+    /** Returns the cause of a member, or -1 if {@code requestId} is not one. */
+    long findCause(long requestId) {
+        for (MemberBatch batch : closure.batches()) {
+            int index = batch.indexOf(requestId);
+            if (index >= 0) {
+                return batch.causes()[index];
+            }
+        }
+        return -1;
+    }
+
+    /** Visits the records of {@code type} that the shards wrote for this repair. A plan has none. */
+    <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
+        if (!committed) {
+            return;
+        }
+        history.find(
+                Index.REPAIR,
+                Terms.ofRepair(closure.epoch()),
+                closure.firstOffset(),
+                history.getEndOffset(),
+                stored -> {
+                    if (type.isInstance(stored.record())
+                            && type.cast(stored.record()).epoch() == closure.epoch()) {
+                        action.accept(topology.getShard(stored.shardId()), type.cast(stored.record()));
+                    }
+                    return true;
+                });
+    }
+}

@@ -1,0 +1,101 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Selector;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import java.util.Objects;
+
+/** The lookups of requests in one log group, which only nodes call. {@link Lookups} combines their results. */
+final class LookupEndpoints {
+    static final String MATCHES_PATH = AccessControl.INTERNAL_PATH + "matches";
+    static final String STEPS_PATH = AccessControl.INTERNAL_PATH + "steps";
+    static final int MAX_REQUEST_STEPS = 1_000;
+
+    private final AdminServices services;
+
+    LookupEndpoints(AdminServices services) {
+        this.services = services;
+    }
+
+    void register(RoutesConfig routes) {
+        Routing routing = services.routing();
+        routes.post(MATCHES_PATH, routing.onGroup(routing.asGroupList(this::prepareMatches)));
+        routes.post(STEPS_PATH, routing.onGroup(routing.asGroupList(this::prepareSteps)));
+    }
+
+    /** Lists the requests that match a selector, each at least once, and once with its root call if that is here. */
+    private Routing.ListWriter prepareMatches(Context context) {
+        Selector selector = readSelector(context);
+        boolean withInput = Parameters.isTrue(context, "input");
+        GroupHistory history = GroupHistory.open(services);
+        return json -> {
+            LongOpenHashSet listedIds = new LongOpenHashSet();
+            visitCandidates(history, selector, (_, shard, step) -> {
+                if (selector.matches(step.request())
+                        && (listedIds.add(step.request().id()) || step.input() != null)) {
+                    Json.writeLine(json, RequestRows.describeStep(shard, step, withInput));
+                }
+                for (Op op : step.ops()) {
+                    if (op instanceof Op.Send send && selector.matches(RequestRows.getChild(step.request(), send))) {
+                        Json.writeLine(json, RequestRows.describeChild(step.request(), send, withInput));
+                    }
+                }
+            });
+        };
+    }
+
+    private static void visitCandidates(GroupHistory history, Selector selector, GroupHistory.StepVisitor visitor) {
+        long[] requestIds = selector.requestIds();
+        List<TraceId> traceIds = selector.traceIds();
+        long fromOffset = history.getHistory().findFirstOffset(selector.fromMillis());
+        if (requestIds != null) {
+            // A step that sent many of the requests is found through each of them, and visited once.
+            LongOpenHashSet visitedOffsets = new LongOpenHashSet();
+            for (long requestId : requestIds) {
+                history.visitRequest(requestId, (stored, shard, step) -> {
+                    if (visitedOffsets.add(stored.offset())) {
+                        visitor.visit(stored, shard, step);
+                    }
+                });
+            }
+        } else if (traceIds != null) {
+            traceIds.forEach(id -> history.visitSteps(Index.TRACE, Terms.ofTrace(id), fromOffset, visitor));
+        } else {
+            history.visitSteps(
+                    Index.PRINCIPAL,
+                    Terms.ofPrincipal(Objects.requireNonNull(selector.principal())),
+                    fromOffset,
+                    visitor);
+        }
+    }
+
+    /** Lists the steps of requests, up to the size of a page for each. An empty row says that some are left out. */
+    private Routing.ListWriter prepareSteps(Context context) {
+        long[] requestIds = Objects.requireNonNullElse(readSelector(context).requestIds(), new long[0]);
+        GroupHistory history = GroupHistory.open(services);
+        return json -> {
+            for (long requestId : requestIds) {
+                StepPage page = new StepPage(services.getTopology(), MAX_REQUEST_STEPS);
+                history.visitRequest(requestId, (stored, _, step) -> {
+                    if (step.request().id() == requestId) {
+                        page.offer(stored);
+                    }
+                });
+                page.getRows().forEach(row -> Json.writeLine(json, row));
+                if (page.findFirstRefused() != null) {
+                    Json.writeLine(json, Json.createObject());
+                }
+            }
+        };
+    }
+
+    private static Selector readSelector(Context context) {
+        return Json.readBody(context, SelectorJson.class).toSelector(Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.untaint.server.admin;
+
+import java.util.List;
+
+/** The lists of a repair, with their CSV columns and their filters. */
+enum RepairList {
+    REQUESTS("requests", String.join(" ", RequestRows.COLUMNS) + " marked cause_request_id", "service handler marked"),
+    CHANGES("changes", "service key field before after", "service key"),
+    EFFECTS("effects", "effect_id request_id service type status payload", "service type status"),
+    VIOLATIONS("violations", "service key rule", "service"),
+    EXPOSED("exposed", "request_id principal time", "principal"),
+    UNDONE("undone", String.join(" ", RequestRows.COLUMNS) + " cause_request_id input", "service handler"),
+    TIMED_OUT("timed-out", "request_id service", "service");
+
+    private final String path;
+    private final String columns;
+    private final String filters;
+
+    RepairList(String path, String columns, String filters) {
+        this.path = path;
+        this.columns = columns;
+        this.filters = filters;
+    }
+
+    String getPath() {
+        return path;
+    }
+
+    List<String> getColumns() {
+        return List.of(columns.split(" "));
+    }
+
+    List<String> getFilters() {
+        return List.of(filters.split(" "));
+    }
+}

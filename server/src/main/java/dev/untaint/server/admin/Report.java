@@ -1,0 +1,114 @@
+package dev.untaint.server.admin;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the coordinator has computed about one repair, either as a plan or once it is done. Thread-safe. */
+final class Report implements AutoCloseable {
+    /** A call waits this long for a section, so that a small report needs no polling. */
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
+
+    /** Blocks until the groups can serve the repair's lists. */
+    interface Precondition {
+        void await() throws InterruptedException;
+    }
+
+    private record ExposedSummary(long total, boolean incomplete) {}
+
+    private record ExposedSection(RowFile rows, ExposedSummary summary) {}
+
+    private final boolean committed;
+    private final long createdMillis;
+    private final ReportSection<RequestsSection> requests;
+    private final ReportSection<ChangesSection> changes;
+    private final ReportSection<ExposedSection> exposed;
+    private final ReportSection<Worklist> worklist;
+
+    Report(
+            GroupCalls groups,
+            Path directory,
+            long repairId,
+            boolean committed,
+            long createdMillis,
+            Precondition precondition) {
+        this.committed = committed;
+        this.createdMillis = createdMillis;
+        requests =
+                createSection(directory, precondition, files -> RequestsSection.build(groups, repairId, files.call()));
+        changes = createSection(directory, precondition, files -> ChangesSection.build(groups, repairId, files));
+        exposed = createSection(directory, precondition, files -> buildExposed(groups, repairId, files.call()));
+        worklist = createSection(directory, precondition, files -> Worklist.build(groups, repairId, files.call()));
+    }
+
+    boolean isCommitted() {
+        return committed;
+    }
+
+    boolean isRunning() {
+        return Stream.of(requests, changes, exposed, worklist).anyMatch(ReportSection::isRunning);
+    }
+
+    /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
+    RowFile getRows(RepairList list) throws InterruptedException {
+        return switch (list) {
+            case REQUESTS -> requests.getResult(POLL_TIMEOUT).rows();
+            case CHANGES -> changes.getResult(POLL_TIMEOUT).changes();
+            case EFFECTS -> changes.getResult(POLL_TIMEOUT).effects();
+            case VIOLATIONS -> changes.getResult(POLL_TIMEOUT).violations();
+            case EXPOSED -> exposed.getResult(POLL_TIMEOUT).rows();
+            case UNDONE, TIMED_OUT ->
+                throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
+        };
+    }
+
+    /** Returns the worklist, or throws 202 while it is being computed. */
+    Worklist getWorklist() throws InterruptedException {
+        return worklist.getResult(POLL_TIMEOUT);
+    }
+
+    /** Returns the sections that are ready. They are started one after the other, the most urgent first. */
+    ObjectNode createSummary() throws InterruptedException {
+        ObjectNode json = Json.createObject()
+                .put("ready", false)
+                .putNull("error")
+                .put("as_of", Json.formatTime(createdMillis))
+                .put("committed", committed)
+                .putNull("requests")
+                .putNull("changes")
+                .putNull("exposed");
+        Duration timeout = POLL_TIMEOUT.dividedBy(3);
+        try {
+            json.putPOJO("changes", changes.getResult(timeout).summary());
+            json.putPOJO("requests", requests.getResult(timeout).summary());
+            json.putPOJO("exposed", exposed.getResult(timeout).summary());
+            return json.put("ready", true);
+        } catch (ApiException error) {
+            if (!error.isNotReady() && !error.isUnavailable()) {
+                throw error;
+            }
+            return error.isUnavailable() ? json.put("error", error.getMessage()) : json;
+        }
+    }
+
+    @Override
+    public void close() {
+        Stream.of(requests, changes, exposed, worklist).forEach(ReportSection::close);
+    }
+
+    private static <T> ReportSection<T> createSection(
+            Path directory, Precondition precondition, ReportSection.Builder<T> builder) {
+        return new ReportSection<>(directory, files -> {
+            precondition.await();
+            return builder.build(files);
+        });
+    }
+
+    private static ExposedSection buildExposed(GroupCalls groups, long repairId, RowFile rows) throws Exception {
+        ExposedList list = ExposedList.prepare(groups, repairId);
+        list.forEachRow(rows::append);
+        rows.finish();
+        return new ExposedSection(rows, new ExposedSummary(rows.getRowCount(), list.isIncomplete()));
+    }
+}

@@ -1,0 +1,107 @@
+package dev.untaint.server.admin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One part of a report, which a thread of its own computes at the first request, once. A failure is reported to one
+ * caller, and the next request tries again. The section owns the files that the computation creates. Thread-safe.
+ */
+final class ReportSection<T> implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReportSection.class);
+
+    /** Computes the result, and creates its files through {@code files}. */
+    interface Builder<T> {
+        T build(Callable<RowFile> files) throws Exception;
+    }
+
+    private final Path directory;
+    private final Builder<T> builder;
+    private final List<RowFile> files = new ArrayList<>();
+    private @Nullable FutureTask<T> task;
+    private boolean closed;
+
+    ReportSection(Path directory, Builder<T> builder) {
+        this.directory = directory;
+        this.builder = builder;
+    }
+
+    synchronized boolean isRunning() {
+        return task != null && !task.isDone();
+    }
+
+    /** Starts the computation if necessary, and returns its result, or throws 202 after {@code timeout}. */
+    T getResult(Duration timeout) throws InterruptedException {
+        FutureTask<T> started = start();
+        try {
+            return started.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException | CancellationException _) {
+            throw ApiException.createNotReady();
+        } catch (ExecutionException failure) {
+            discardFailed(started);
+            if (failure.getCause() instanceof ApiException error) {
+                throw error;
+            }
+            LOG.warn("a section of a report failed", failure.getCause());
+            throw ApiException.createUnavailable("the report failed: " + failure.getCause());
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        if (task != null) {
+            task.cancel(true);
+        }
+        closeFiles();
+    }
+
+    private synchronized FutureTask<T> start() {
+        if (closed) {
+            throw ApiException.createNotReady();
+        }
+        if (task == null) {
+            task = new FutureTask<>(() -> builder.build(this::createFile));
+            Thread.ofPlatform().name("admin-report").daemon().start(task);
+        }
+        return task;
+    }
+
+    private synchronized RowFile createFile() throws IOException {
+        if (closed) {
+            throw new CancellationException();
+        }
+        files.add(new RowFile(directory));
+        return files.getLast();
+    }
+
+    private synchronized void discardFailed(FutureTask<T> failed) {
+        if (failed.equals(task)) {
+            task = null;
+            closeFiles();
+        }
+    }
+
+    private void closeFiles() {
+        for (RowFile file : files) {
+            try {
+                file.close();
+            } catch (IOException error) {
+                LOG.warn("a file of a report did not close", error);
+            }
+        }
+        files.clear();
+    }
+}

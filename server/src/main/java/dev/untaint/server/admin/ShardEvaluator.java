@@ -1,0 +1,118 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.message.InspectionMessage.EffectPreview;
+import dev.untaint.core.message.InspectionMessage.EffectState;
+import dev.untaint.core.message.InspectionMessage.Inspected;
+import dev.untaint.core.message.InspectionMessage.KeyPreview;
+import dev.untaint.core.message.InspectionMessage.KeyResult;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.server.replica.ShardInspections;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the shards of one log group evaluate keys and effects, one batch at a time, so that a shard spends at most one
+ * background thread on it. A shard that stays silent is not asked again, and its results are null. One thread uses this
+ * at a time.
+ */
+final class ShardEvaluator {
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_BATCH_ITEMS = 1_024;
+    private static final long MAX_BATCH_BYTES = 512 << 10;
+
+    private static final class Batch {
+        final List<KeyPreview> keys = new ArrayList<>();
+        final List<Consumer<@Nullable KeyResult>> keyCallbacks = new ArrayList<>();
+        final List<EffectPreview> effects = new ArrayList<>();
+        final List<Consumer<EffectState>> effectCallbacks = new ArrayList<>();
+        long bytes;
+    }
+
+    private final ShardInspections inspections;
+    private final Set<ShardInfo> silentShards = new LinkedHashSet<>();
+    private final Set<ShardInfo> shardsWithoutRules = new HashSet<>();
+    private final Map<ShardInfo, Batch> batches = new LinkedHashMap<>();
+
+    ShardEvaluator(ShardInspections inspections) {
+        this.inspections = inspections;
+        inspections.inspectGroup(true, FIRST_TIMEOUT).forEach((shard, answer) -> {
+            if (answer.isPresent() && !answer.orElseThrow().hasRules()) {
+                shardsWithoutRules.add(shard);
+            }
+        });
+    }
+
+    boolean mayHaveRules(ShardInfo shard) {
+        return !shardsWithoutRules.contains(shard);
+    }
+
+    /** Returns the shards that were asked for a result and gave none. */
+    Set<ShardInfo> getSilentShards() {
+        return silentShards;
+    }
+
+    /** {@code retainedBytes} is the memory that {@code callback} holds until it is called. */
+    void evaluateKey(ShardInfo shard, KeyPreview key, long retainedBytes, Consumer<@Nullable KeyResult> callback) {
+        Batch batch = batches.computeIfAbsent(shard, _ -> new Batch());
+        batch.keys.add(key);
+        batch.keyCallbacks.add(callback);
+        addBytes(shard, batch, retainedBytes + Codecs.get(KeyPreview.class).encode(key).length);
+    }
+
+    void evaluateEffect(ShardInfo shard, FeedItem.MemberEffect effect, Consumer<EffectState> callback) {
+        Batch batch = batches.computeIfAbsent(shard, _ -> new Batch());
+        batch.effects.add(new EffectPreview(effect.effectId(), effect.type()));
+        batch.effectCallbacks.add(callback);
+        addBytes(shard, batch, effect.payload().length);
+    }
+
+    /** Calls all remaining callbacks. */
+    void flush() {
+        batches.forEach(this::sendBatch);
+        batches.clear();
+    }
+
+    private void addBytes(ShardInfo shard, Batch batch, long bytes) {
+        batch.bytes += bytes;
+        if (batch.bytes >= MAX_BATCH_BYTES || batch.keys.size() + batch.effects.size() >= MAX_BATCH_ITEMS) {
+            batches.remove(shard);
+            sendBatch(shard, batch);
+        }
+    }
+
+    private void sendBatch(ShardInfo shard, Batch batch) {
+        Inspected answer = silentShards.contains(shard)
+                ? null
+                : inspections
+                        .inspect(shard.id(), false, batch.keys, batch.effects, BATCH_TIMEOUT)
+                        .join()
+                        .orElse(null);
+        if (answer == null) {
+            silentShards.add(shard);
+        }
+        for (int index = 0; index < batch.keys.size(); index++) {
+            batch.keyCallbacks
+                    .get(index)
+                    .accept(answer == null ? null : answer.keys().get(index));
+        }
+        for (int index = 0; index < batch.effects.size(); index++) {
+            batch.effectCallbacks
+                    .get(index)
+                    .accept(
+                            answer == null
+                                    ? EffectState.UNKNOWN
+                                    : answer.effects().get(index));
+        }
+    }
+}

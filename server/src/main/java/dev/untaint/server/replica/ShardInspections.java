@@ -1,0 +1,71 @@
+package dev.untaint.server.replica;
+
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.message.InspectionMessage.Inspected;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends questions to shards, and matches their answers. Thread-safe. A question is forgotten at its timeout. */
+public final class ShardInspections {
+    private record Question(int shardId, long inspectionId) {}
+
+    private final LogNodeContext node;
+    private final Executor owner;
+    private final Map<Question, CompletableFuture<Inspected>> pending = new ConcurrentHashMap<>();
+
+    /** A random start keeps a late answer to an earlier process from matching a question of this one. */
+    private final AtomicLong lastInspectionId = new AtomicLong(new SecureRandom().nextLong());
+
+    ShardInspections(LogNodeContext node, Executor owner) {
+        this.node = node;
+        this.owner = owner;
+    }
+
+    /** Returns the answer, which is empty if the shard stays silent for {@code timeout}. */
+    public CompletableFuture<Optional<Inspected>> inspect(
+            int shardId,
+            boolean flush,
+            List<InspectionMessage.KeyPreview> keys,
+            List<InspectionMessage.EffectPreview> effects,
+            Duration timeout) {
+        Question question = new Question(shardId, lastInspectionId.incrementAndGet());
+        CompletableFuture<Inspected> answer = new CompletableFuture<>();
+        pending.put(question, answer);
+        owner.execute(
+                () -> node.send(shardId, new InspectionMessage.Inspect(question.inspectionId, flush, keys, effects)));
+        return answer.thenApply(Optional::of)
+                .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> pending.keySet().remove(question));
+    }
+
+    /** Asks all shards of this node's group at once, without keys or effects, and waits for them. */
+    public Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
+        Map<ShardInfo, CompletableFuture<Optional<Inspected>>> futures = new LinkedHashMap<>();
+        for (ShardInfo shard : node.topology().get().getShards()) {
+            if (shard.group() == node.getGroup()) {
+                futures.put(shard, inspect(shard.id(), flush, List.of(), List.of(), timeout));
+            }
+        }
+        Map<ShardInfo, Optional<Inspected>> answers = new LinkedHashMap<>();
+        futures.forEach((shard, future) -> answers.put(shard, future.join()));
+        return answers;
+    }
+
+    void onAnswer(int senderNodeId, Inspected answer) {
+        CompletableFuture<Inspected> future = pending.get(new Question(senderNodeId, answer.inspectionId()));
+        if (future != null) {
+            future.complete(answer);
+        }
+    }
+}
