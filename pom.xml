@@ -13,6 +13,7 @@
     <module>config</module>
     <module>client</module>
     <module>transport</module>
+    <module>metrics</module>
     <module>runtime</module>
     <module>replication</module>
     <module>history</module>
@@ -24,6 +25,7 @@
     <module>launcher</module>
     <module>benchmarks</module>
     <module>cli</module>
+    <module>spring-example</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
@@ -55,6 +57,16 @@
         <groupId>dev.untaint</groupId>
         <artifactId>untaint-transport</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-metrics</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+        <version>1.10.0</version>
       </dependency>
       <dependency>
         <groupId>dev.untaint</groupId>
@@ -240,6 +252,14 @@
           <version>3.8.1</version>
         </plugin>
         <plugin>
+          <artifactId>maven-deploy-plugin</artifactId>
+          <version>3.1.4</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-install-plugin</artifactId>
+          <version>3.1.4</version>
+        </plugin>
+        <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
         </plugin>
@@ -272,6 +292,40 @@
     </pluginManagement>
   </build>
   <profiles>
+    <profile>
+      <!-- Sources and Javadoc beside each artifact. bin/release turns it on. -->
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <doclint>none</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <!-- Formatting, style and static analysis. bin/test turns them on, and a plain mvn build stays quick. -->
       <id>checks</id>

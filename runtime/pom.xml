@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
+      <artifactId>untaint-metrics</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
       <artifactId>untaint-api</artifactId>
     </dependency>
     <dependency>

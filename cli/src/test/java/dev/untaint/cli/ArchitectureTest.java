@@ -42,8 +42,9 @@ class ArchitectureTest {
         "transport, core config",
         "history, core",
         "replication, core",
-        "runtime, api core config transport",
-        "server, core config transport history replication",
+        "metrics, ''",
+        "runtime, api core config transport metrics",
+        "server, core config transport metrics history replication",
         "launcher, api core config client runtime server"
     })
     void importsOnlyLowerModules(String module, String lowerModules) {

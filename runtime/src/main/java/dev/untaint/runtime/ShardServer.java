@@ -11,6 +11,8 @@ import dev.untaint.core.shard.Shard;
 import dev.untaint.core.shard.ShardOptions;
 import dev.untaint.runtime.handler.HandlerScheduler;
 import dev.untaint.runtime.handler.ServiceHost;
+import dev.untaint.runtime.http.CallRequest;
+import dev.untaint.runtime.http.CallResponse;
 import dev.untaint.runtime.http.HttpLimits;
 import dev.untaint.runtime.http.HttpServer;
 import dev.untaint.runtime.http.Ingress;
@@ -39,9 +41,9 @@ public final class ShardServer implements AutoCloseable {
     private @Nullable RocksStore store;
     private boolean closed;
 
-    private ShardServer(Path clusterFile, ServiceNodeConfig node) {
+    private ShardServer(Path clusterFile, ServiceNodeConfig node, boolean httpCallsEnabled) {
         host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
-        adapter = new ShardAdapter(node.service());
+        adapter = new ShardAdapter(node, host, httpCallsEnabled);
     }
 
     /**
@@ -52,6 +54,10 @@ public final class ShardServer implements AutoCloseable {
      * @throws UncheckedIOException if a port cannot be bound
      */
     public static ShardServer start(Path clusterFile, String nodeName, Application application) {
+        return start(clusterFile, nodeName, application, true);
+    }
+
+    static ShardServer start(Path clusterFile, String nodeName, Application application, boolean httpCallsEnabled) {
         ClusterFile cluster = ClusterFile.read(clusterFile);
         ServiceNodeConfig node = cluster.getServiceNode(nodeName);
         Service service = application.services(cluster.applicationSettings()).stream()
@@ -59,7 +65,7 @@ public final class ShardServer implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new InvalidConfigException(
                         "application '%s' has no service '%s'".formatted(application.name(), node.service())));
-        ShardServer server = new ShardServer(clusterFile, node);
+        ShardServer server = new ShardServer(clusterFile, node, httpCallsEnabled);
         try {
             server.open(cluster, node, service);
             return server;
@@ -67,6 +73,18 @@ public final class ShardServer implements AutoCloseable {
             server.close();
             throw e;
         }
+    }
+
+    /** Runs a call for an {@link EmbeddedShard}. */
+    CompletableFuture<CallResponse> submit(CallRequest request, @Nullable String context, boolean queryHandler) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            CompletableFuture<CallResponse> response = new CompletableFuture<>();
+                            adapter.call(request, context, queryHandler, response::complete);
+                            return response;
+                        },
+                        host.getLoop())
+                .thenCompose(response -> response);
     }
 
     /** Returns whether the shard has recovered and holds its lease. */
@@ -105,7 +123,7 @@ public final class ShardServer implements AutoCloseable {
         httpServer = new HttpServer(loop, node.getHttpAddress(), httpLimits, new Ingress(adapter));
         RocksStore opened = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
         store = opened;
-        ServiceHost code = new ServiceHost(service, loop, HandlerScheduler.create());
+        ServiceHost code = new ServiceHost(service, loop, HandlerScheduler.create(), adapter.getTickets());
         loop.run(() -> adapter.start(new Shard(
                 node.toShardInfo(),
                 cluster.toTopology(),

@@ -10,6 +10,7 @@ import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerRef;
+import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
@@ -224,6 +225,11 @@ final class SerialInterpreter {
 
         @Override
         public void delete(Field<?> field) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <T> T callOverHttp(HttpCall<T> call) {
             throw new UnsupportedOperationException();
         }
 

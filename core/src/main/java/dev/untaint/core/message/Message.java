@@ -4,6 +4,6 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 
 /** A message between two nodes. The transport tells the receiver the sender's node id. */
-public sealed interface Message permits StreamMessage, ControlMessage, CallMessage, InspectionMessage {
+public sealed interface Message permits StreamMessage, ControlMessage, CallMessage, InspectionMessage, ContextMessage {
     Codec<Message> CODEC = Codecs.get(Message.class);
 }

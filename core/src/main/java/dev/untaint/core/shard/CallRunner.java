@@ -116,7 +116,7 @@ final class CallRunner {
                     Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
                     yield null;
                 }
-                case StepResult.Call _, StepResult.AwaitConfirmations _ -> null;
+                case StepResult.Call _, StepResult.Await _, StepResult.AwaitConfirmations _ -> null;
             };
         } catch (StepException error) {
             return error.toOutput();
@@ -132,6 +132,9 @@ final class CallRunner {
             } else {
                 awaitDurable(call, call.writePosition, dispatch);
             }
+        } else if (result instanceof StepResult.Await await) {
+            awaitConfirmed(
+                    call, () -> await.start().accept(() -> session.execute(() -> session.admission.requestStep(call))));
         } else if (result instanceof StepResult.Sleep(long millis)) {
             call.pausedMillis += millis;
             session.schedule(millis, () -> session.admission.requestStep(call));

@@ -133,6 +133,10 @@ public final class Shard {
         });
     }
 
+    public Topology getTopology() {
+        return context.topology;
+    }
+
     public ShardMetrics getMetrics() {
         return new ShardMetrics(
                 context.getCounts(),

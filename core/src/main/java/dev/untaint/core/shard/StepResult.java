@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Outcome;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** How a step ends. */
 public sealed interface StepResult {
@@ -15,6 +16,12 @@ public sealed interface StepResult {
     record Call(List<CallTarget> targets) implements StepResult {}
 
     record Sleep(long millis) implements StepResult {}
+
+    /**
+     * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step starts
+     * when the host runs its argument there, which it must do in a bounded time.
+     */
+    record Await(Consumer<Runnable> start) implements StepResult {}
 
     /** See {@link StepContext#needsConfirmations}. */
     record AwaitConfirmations() implements StepResult {}

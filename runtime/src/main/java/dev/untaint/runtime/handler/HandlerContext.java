@@ -6,6 +6,7 @@ import dev.untaint.api.EffectType;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
@@ -34,9 +35,11 @@ final class HandlerContext implements CommandContext {
     private final Service service;
     private final Invocation invocation;
     private final HandlerThread thread;
+    private final ContextTickets tickets;
     private @Nullable RandomGenerator random;
 
-    HandlerContext(Service service, Invocation invocation, HandlerThread thread) {
+    HandlerContext(Service service, Invocation invocation, HandlerThread thread, ContextTickets tickets) {
+        this.tickets = tickets;
         this.service = service;
         this.invocation = invocation;
         this.thread = thread;
@@ -137,6 +140,11 @@ final class HandlerContext implements CommandContext {
     @Override
     public <I, O> O call(CommandRef<I, O> handler, String key, I input) {
         return CallGroup.callOne(thread, handler, key, input);
+    }
+
+    @Override
+    public <T> T callOverHttp(HttpCall<T> call) {
+        return tickets.exchange(thread, getInvocation().request().traceId(), call);
     }
 
     @Override

@@ -13,7 +13,7 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Maps inputs, outputs, payloads and JSON fields. Thread-safe. Both directions throw {@link JacksonException}. */
-final class JsonCodec {
+public final class JsonCodec {
     private static final byte[] NULL = "null".getBytes(StandardCharsets.US_ASCII);
 
     /** Map entries are sorted because the tracer compares stored values as bytes. */
@@ -34,12 +34,12 @@ final class JsonCodec {
 
     private JsonCodec() {}
 
-    static byte[] encode(@Nullable Object value) {
+    public static byte[] encode(@Nullable Object value) {
         return value == null ? NULL : MAPPER.writeValueAsBytes(value);
     }
 
     /** For {@code Void}, any well-formed JSON, or none, gives null. */
-    static <T> @Nullable T decode(byte[] json, Class<T> type) {
+    public static <T> @Nullable T decode(byte[] json, Class<T> type) {
         if (type == Void.class && (json.length == 0 || Arrays.equals(json, NULL))) {
             return null;
         }

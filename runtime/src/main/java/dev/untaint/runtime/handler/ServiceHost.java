@@ -25,11 +25,13 @@ public final class ServiceHost implements ServiceCode {
     private final Service service;
     private final NodeEventLoop loop;
     private final HandlerScheduler scheduler;
+    private final ContextTickets tickets;
     private final EffectRunner effects;
     private final HandlerInvoker invoker = new HandlerInvoker();
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
 
-    public ServiceHost(Service service, NodeEventLoop loop, HandlerScheduler scheduler) {
+    public ServiceHost(Service service, NodeEventLoop loop, HandlerScheduler scheduler, ContextTickets tickets) {
+        this.tickets = tickets;
         this.service = service;
         this.loop = loop;
         this.scheduler = scheduler;
@@ -55,7 +57,8 @@ public final class ServiceHost implements ServiceCode {
         return new HandlerThread(
                 scheduler,
                 loop,
-                thread -> invoker.invoke(definition, invocation, new HandlerContext(service, invocation, thread)));
+                thread -> invoker.invoke(
+                        definition, invocation, new HandlerContext(service, invocation, thread, tickets)));
     }
 
     @Override

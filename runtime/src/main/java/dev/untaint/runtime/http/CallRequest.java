@@ -46,17 +46,22 @@ public record CallRequest(String service, String key, String handler, String pri
         if (values.hasNext()) {
             throw new InvalidRequestException("the Untaint-Principal header is repeated");
         }
-        if (principal.length() > MAX_PRINCIPAL_BYTES) {
-            throw new InvalidRequestException(
-                    "Untaint-Principal exceeds its limit of " + MAX_PRINCIPAL_BYTES + " bytes");
-        }
-        return isAscii(principal)
+        return isAscii(checkPrincipal(principal))
                 ? principal
                 : decodeUtf8(ByteBuffer.wrap(principal.getBytes(StandardCharsets.ISO_8859_1)), "Untaint-Principal");
     }
 
+    /** Returns {@code principal}, or throws {@link InvalidRequestException} if it is past its limit. */
+    public static String checkPrincipal(String principal) {
+        if (principal.length() > MAX_PRINCIPAL_BYTES) {
+            throw new InvalidRequestException(
+                    "Untaint-Principal exceeds its limit of " + MAX_PRINCIPAL_BYTES + " bytes");
+        }
+        return principal;
+    }
+
     /** W3C Trace Context asks that a malformed header be ignored. */
-    private static TraceId parseTraceId(@Nullable String traceparent) {
+    public static TraceId parseTraceId(@Nullable String traceparent) {
         if (traceparent == null
                 || traceparent.length() < TRACEPARENT_LENGTH
                 || traceparent.charAt(TRACE_ID_START - 1) != '-'

@@ -2,22 +2,17 @@ package dev.untaint.runtime.http;
 
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.UntaintException;
-import dev.untaint.core.record.Ids;
+import dev.untaint.metrics.MetricsPage;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
 /** The routes of a shard: calls, health and counters. Confined to the event loop. */
 public final class Ingress implements RequestHandler {
-    private static final AsciiString REQUEST_ID = AsciiString.cached("Untaint-Request-Id");
-    private static final AsciiString REPAIR_EPOCH = AsciiString.cached("Untaint-Repair-Epoch");
-    private static final AsciiString UNDER_REPAIR = AsciiString.cached("Untaint-Under-Repair");
-
     private final IngressBackend backend;
 
     public Ingress(IngressBackend backend) {
@@ -48,10 +43,18 @@ public final class Ingress implements RequestHandler {
                         ? Responses.createOk("{\"status\":\"ready\"}")
                         : Responses.createError(
                                 ErrorCode.UNAVAILABLE, "the shard is recovering, draining or has no lease");
+            case "/metrics" -> createMetricsResponse();
             case "/v1/counters" ->
                 Responses.createOk("{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");
             default -> createRouteError(path);
         };
+    }
+
+    private FullHttpResponse createMetricsResponse() {
+        FullHttpResponse response = Responses.createJson(
+                HttpResponseStatus.OK, backend.createMetricsPage().toBytes());
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, MetricsPage.CONTENT_TYPE);
+        return response;
     }
 
     private static FullHttpResponse createRouteError(String path) {
@@ -73,14 +76,7 @@ public final class Ingress implements RequestHandler {
         FullHttpResponse response = error == null
                 ? Responses.createJson(HttpResponseStatus.OK, call.payload())
                 : Responses.createError(error, new String(call.payload(), StandardCharsets.UTF_8));
-        if (call.requestId() != Ids.NONE) {
-            response.headers()
-                    .add(REQUEST_ID, Ids.formatRequestId(call.requestId()))
-                    .addInt(REPAIR_EPOCH, call.epoch());
-        }
-        if (call.underRepair()) {
-            response.headers().add(UNDER_REPAIR, "true");
-        }
+        call.forEachHeader(response.headers()::add);
         return response;
     }
 }

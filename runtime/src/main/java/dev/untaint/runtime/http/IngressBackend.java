@@ -1,5 +1,6 @@
 package dev.untaint.runtime.http;
 
+import dev.untaint.metrics.MetricsPage;
 import java.util.function.Consumer;
 
 /** What the {@link Ingress} needs of its shard. Every method is called on the event loop. */
@@ -16,4 +17,6 @@ public interface IngressBackend {
 
     /** Returns how many handler invocations have started in this process. */
     long getCallCount();
+
+    MetricsPage createMetricsPage();
 }

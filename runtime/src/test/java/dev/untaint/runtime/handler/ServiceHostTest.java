@@ -220,7 +220,7 @@ class ServiceHostTest {
                     throw new IOException("planted");
                 })
                 .build();
-        ServiceHost host = new ServiceHost(service, loop, scheduler);
+        ServiceHost host = createHost(service);
         BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
         byte[] payload = SALE_JSON.getBytes(StandardCharsets.UTF_8);
 
@@ -233,10 +233,15 @@ class ServiceHostTest {
         assertThat(actions).containsExactly("e0000000000000001Sale[cents=5]");
     }
 
+    /** No handler here calls over HTTP, so the tickets need no network. */
+    private ServiceHost createHost(Service service) {
+        return new ServiceHost(service, loop, scheduler, new ContextTickets(0, loop, null, _ -> null));
+    }
+
     private Execution createExecution(String input, CommandHandler<Sale, Object> handler) {
         Service service = Service.named("shop").command(RUN, handler).build();
         RequestInfo request = new RequestInfo(1, 0, "", TraceId.NONE);
-        return new ServiceHost(service, loop, scheduler)
+        return createHost(service)
                 .createExecution(new Invocation(request, "", "key", "run", input.getBytes(StandardCharsets.UTF_8), 1));
     }
 

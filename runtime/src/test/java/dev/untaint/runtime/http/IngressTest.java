@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.untaint.api.ErrorCode;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.metrics.MetricsPage;
 import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,11 @@ class IngressTest implements IngressBackend {
     void stopServer() {
         server.close();
         loop.close();
+    }
+
+    @Override
+    public MetricsPage createMetricsPage() {
+        return new MetricsPage(ready);
     }
 
     @Override

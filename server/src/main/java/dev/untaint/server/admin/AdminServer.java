@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -52,6 +53,10 @@ public final class AdminServer implements AutoCloseable {
     private void registerRoutes(RoutesConfig routes, Supplier<ClusterFile> cluster) {
         new AccessControl(services).register(routes);
         routes.get("/health/live", context -> Json.respond(context, Map.of("status", "live")));
+        routes.get(
+                "/metrics",
+                context -> context.contentType(MetricsPage.CONTENT_TYPE)
+                        .result(replicas.createMetricsPage().toBytes()));
         routes.get("/health/ready", this::checkReady);
         new RepairEndpoints(services).register(routes);
         new GroupReportEndpoints(services).register(routes);

@@ -12,6 +12,7 @@ import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.metrics.MetricsPage;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaOptions;
 import dev.untaint.replication.StateMachineFactory;
@@ -39,7 +40,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private static final long CLUSTER_FILE_CHECK_MILLIS = 500;
     private static final long METADATA_CHECKPOINT_BYTES = 1 << 20;
 
-    private record Replica(RaftReplica log, ToIntFunction<LogNodeConfig> port) {}
+    private record Replica(String name, RaftReplica log, ToIntFunction<LogNodeConfig> port) {}
 
     private final NodeHost host;
     private final LogNodeConfig config;
@@ -121,7 +122,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 getPeers(port),
                 preferredLeader,
                 checkpointBytes);
-        replicas.add(new Replica(RaftReplica.start(options, host.getLoop(), factory), port));
+        replicas.add(new Replica(name, RaftReplica.start(options, host.getLoop(), factory), port));
     }
 
     private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {
@@ -205,6 +206,20 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return machine == null
                 ? 0
                 : machine.getHistory().getDiskBytes() + machine.getHistory().getUnsealedBytes();
+    }
+
+    /** Blocks until the owner thread has filled the page. */
+    public MetricsPage createMetricsPage() {
+        MetricsPage page = new MetricsPage(getProblem().isEmpty());
+        page.addGauge("history_bytes", (double) getHistoryBytes());
+        host.getLoop().run(() -> {
+            replicas.forEach(replica -> LogNodeMetrics.addReplica(page, replica.name, replica.log));
+            Coordinator coordinator = findCoordinator();
+            if (coordinator != null && coordinator.isLeader()) {
+                LogNodeMetrics.addRepairs(page, coordinator);
+            }
+        });
+        return page;
     }
 
     /** Returns why this node is not a working member of its groups, or an empty string. */

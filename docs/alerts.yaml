@@ -1,0 +1,33 @@
+# Example alerting rules for Prometheus. Scrape /metrics on every node's HTTP port.
+groups:
+  - name: untaint
+    rules:
+      - alert: UntaintRepairBlocked
+        expr: untaint_repairs{state="blocked"} > 0
+        for: 30s
+        annotations:
+          summary: A repair makes no progress. `untaint repair list` names what it waits for.
+      - alert: UntaintNoCoordinator
+        expr: absent(untaint_log_leader{log="metadata"} == 1)
+        for: 30s
+        annotations:
+          summary: The metadata group has no leader, so no repair can start or finish.
+      - alert: UntaintLogLag
+        expr: untaint_log_backlog_bytes > 8e6
+        for: 1m
+        annotations:
+          summary: '{{ $labels.instance }} writes records faster than its log group commits them.'
+      - alert: UntaintReplicaLag
+        expr: max by (log) (untaint_log_applied_index) - min by (log) (untaint_log_applied_index) > 50000
+        for: 5m
+        annotations:
+          summary: 'A replica of {{ $labels.log }} is far behind its leader.'
+      - alert: UntaintChildRequestFailed
+        expr: increase(untaint_children_failed_total[5m]) > 0
+        annotations:
+          summary: 'A child request that {{ $labels.instance }} sent has failed. It is not run again.'
+      - alert: UntaintNodeNotReady
+        expr: untaint_ready == 0
+        for: 1m
+        annotations:
+          summary: '{{ $labels.instance }} does not serve. Its /health/ready says why.'

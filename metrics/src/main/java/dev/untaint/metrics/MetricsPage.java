@@ -1,0 +1,68 @@
+package dev.untaint.metrics;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One scrape of a node. The state machines keep plain counters, so a call pays nothing for metrics. Not thread-safe.
+ */
+public final class MetricsPage {
+    public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final String PREFIX = "untaint_";
+
+    private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
+    private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
+
+    /** Starts with the metrics that every node has. */
+    public MetricsPage(boolean ready) {
+        Runtime runtime = Runtime.getRuntime();
+        addGauge("ready", ready ? 1 : 0);
+        addGauge("heap_used_bytes", (double) (runtime.totalMemory() - runtime.freeMemory()));
+        addCounter(
+                "cpu_seconds",
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0);
+    }
+
+    /** {@code labels} are pairs of name and value. The page adds the suffix {@code _total}. */
+    public void addCounter(String name, double value, String... labels) {
+        counters.computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name))
+                .dataPoint(CounterDataPointSnapshot.builder()
+                        .value(value)
+                        .labels(Labels.of(labels))
+                        .build());
+    }
+
+    /** {@code labels} are pairs of name and value. */
+    public void addGauge(String name, double value, String... labels) {
+        gauges.computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name))
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .value(value)
+                        .labels(Labels.of(labels))
+                        .build());
+    }
+
+    /** Returns the page in Prometheus's text format. */
+    public byte[] toBytes() {
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+        gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, snapshots.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.untaint.runtime;
+
+import dev.untaint.api.Application;
+import dev.untaint.api.HandlerRef;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.UntaintException;
+import dev.untaint.runtime.handler.ContextTickets;
+import dev.untaint.runtime.handler.JsonCodec;
+import dev.untaint.runtime.http.CallRequest;
+import dev.untaint.runtime.http.CallResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard inside an application that has its own HTTP server. The application authenticates its clients and passes
+ * their calls on; the shard's own HTTP port serves only health and metrics. Thread-safe.
+ */
+public final class EmbeddedShard implements AutoCloseable {
+    /** The header that carries a request's context from {@code callOverHttp} to {@link #call}. */
+    public static final String CONTEXT_HEADER = ContextTickets.HEADER;
+
+    /**
+     * An acknowledged call.
+     *
+     * @param headers the request id, the repair epoch and the under-repair flag, for the application's response
+     */
+    public record Result<O>(@Nullable O output, Map<String, String> headers) {}
+
+    private final ShardServer server;
+
+    private EmbeddedShard(ShardServer server) {
+        this.server = server;
+    }
+
+    /** See {@link ShardServer#start}. */
+    public static EmbeddedShard start(Path clusterFile, String nodeName, Application application) {
+        return new EmbeddedShard(ShardServer.start(clusterFile, nodeName, application, false));
+    }
+
+    /**
+     * Runs a handler of this shard's service, on whichever shard owns {@code key}, and waits for it. With a context, the
+     * call is a part of the calling service's request. Without, it starts a request, and the handler must be public.
+     *
+     * @throws UntaintException if the call fails
+     */
+    public <I, O> Result<O> call(Caller caller, HandlerRef<I, O> handler, String key, @Nullable I input) {
+        var request = new CallRequest(
+                handler.service(),
+                key,
+                handler.name(),
+                CallRequest.checkPrincipal(caller.principal()),
+                CallRequest.parseTraceId(caller.traceparent()),
+                JsonCodec.encode(input));
+        CallResponse response;
+        try {
+            response = server.submit(request, caller.context(), handler instanceof QueryRef)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof UntaintException refusal ? refusal : e;
+        }
+        if (response.error() != null) {
+            throw new UntaintException(response.error(), new String(response.payload(), StandardCharsets.UTF_8));
+        }
+        Map<String, String> headers = new TreeMap<>();
+        response.forEachHeader((name, value) -> headers.put(name.toString(), value));
+        return new Result<>(JsonCodec.decode(response.payload(), handler.outputType()), headers);
+    }
+
+    /** See {@link ShardServer#isReady}. */
+    public boolean isReady() {
+        return server.isReady();
+    }
+
+    /** Drains the shard. Call it after the application's server has stopped taking requests. */
+    @Override
+    public void close() {
+        server.close();
+    }
+}

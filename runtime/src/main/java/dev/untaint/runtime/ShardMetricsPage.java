@@ -1,0 +1,31 @@
+package dev.untaint.runtime;
+
+import dev.untaint.core.shard.Counter;
+import dev.untaint.core.shard.ShardMetrics;
+import dev.untaint.metrics.MetricsPage;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Names a shard's metrics. */
+final class ShardMetricsPage {
+    private ShardMetricsPage() {}
+
+    /** {@code metrics} is null while the shard is starting. */
+    static MetricsPage create(@Nullable ShardMetrics metrics) {
+        MetricsPage page = new MetricsPage(metrics != null && metrics.serving());
+        if (metrics != null) {
+            for (Counter counter : Counter.values()) {
+                page.addCounter(
+                        counter.name().toLowerCase(Locale.ROOT),
+                        metrics.counters().getOrDefault(counter, 0L));
+            }
+            page.addGauge("repair_epoch", metrics.epoch());
+            page.addGauge("active_calls", metrics.activeCalls());
+            page.addGauge("pending_sends", (double) metrics.pendingSends());
+            page.addGauge("pending_effects", (double) metrics.pendingEffects());
+            page.addGauge("log_backlog_bytes", (double) metrics.logBacklogBytes());
+            page.addGauge("cache_bytes", (double) metrics.cacheBytes());
+        }
+        return page;
+    }
+}

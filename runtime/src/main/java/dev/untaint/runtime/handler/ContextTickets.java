@@ -1,0 +1,134 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.api.HttpCall;
+import dev.untaint.api.InvalidRequestException;
+import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.ContextMessage;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.shard.CallOutput;
+import dev.untaint.core.shard.CallTarget;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ends of the context header on one shard. The header is {@code SHARD_ID.TICKET}: a random ticket that is valid
+ * only while a handler of that shard waits for its HTTP call. So no client can forge a context or replay one.
+ *
+ * <p>{@link #exchange} runs on a handler's thread, and the other methods on the event loop.
+ */
+public final class ContextTickets {
+    public static final String HEADER = "Untaint-Context";
+
+    private static final Pattern HEADER_VALUE = Pattern.compile("([0-9]{1,4})\\.([0-9a-f-]{36})");
+
+    private record PendingJoin(int shardId, Consumer<CallOutput> callback) {}
+
+    private final int shardId;
+    private final Executor loop;
+    private final Environment environment;
+    private final IntFunction<@Nullable ShardInfo> findShard;
+    private final Map<String, HttpExchange<?>> exchanges = new ConcurrentHashMap<>();
+    private final Map<Long, PendingJoin> pendingJoins = new HashMap<>();
+
+    public ContextTickets(
+            int shardId, Executor loop, Environment environment, IntFunction<@Nullable ShardInfo> findShard) {
+        this.shardId = shardId;
+        this.loop = loop;
+        this.environment = environment;
+        this.findShard = findShard;
+    }
+
+    <T> T exchange(HandlerThread thread, TraceId traceId, HttpCall<T> call) {
+        UUID ticket = UUID.randomUUID();
+        Map<String, String> headers = new TreeMap<>(Map.of(HEADER, shardId + "." + ticket));
+        if (!traceId.equals(TraceId.NONE)) {
+            long spanId = ThreadLocalRandom.current().nextLong() | 1;
+            headers.put("traceparent", "00-" + traceId + "-" + HexFormat.of().toHexDigits(spanId) + "-01");
+        }
+        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers);
+        exchanges.put(ticket.toString(), exchange);
+        try {
+            return exchange.run(thread);
+        } finally {
+            exchanges.remove(ticket.toString());
+            loop.execute(exchange::close);
+        }
+    }
+
+    /** Runs {@code target}, a handler of this shard's service, within the request that sent {@code header}. */
+    public void join(String header, CallTarget target, Consumer<CallOutput> callback) {
+        Matcher parts = HEADER_VALUE.matcher(header);
+        ShardInfo caller = parts.matches() ? findShard.apply(Integer.parseInt(parts.group(1))) : null;
+        if (caller == null) {
+            throw new InvalidRequestException("the header " + HEADER + " is malformed");
+        }
+        long joinId = environment.random().nextLong();
+        pendingJoins.put(joinId, new PendingJoin(caller.id(), callback));
+        environment
+                .clock()
+                .schedule(
+                        TimeUnit.SECONDS.toMillis(HttpExchange.TIMEOUT_SECONDS),
+                        () -> completeJoin(
+                                caller.id(),
+                                joinId,
+                                CallOutput.createFailure(
+                                        Outcome.UNAVAILABLE, caller.getName() + " did not answer in time")));
+        environment
+                .network()
+                .send(
+                        caller.id(),
+                        new ContextMessage.Join(
+                                joinId,
+                                parts.group(2),
+                                target.key(),
+                                target.handler(),
+                                target.queryHandler(),
+                                target.input()));
+    }
+
+    public void onMessage(int senderNodeId, ContextMessage message) {
+        switch (message) {
+            case ContextMessage.Join join -> onJoin(senderNodeId, join);
+            case ContextMessage.JoinReply reply ->
+                completeJoin(senderNodeId, reply.joinId(), new CallOutput(reply.outcome(), reply.body()));
+        }
+    }
+
+    private void onJoin(int senderNodeId, ContextMessage.Join join) {
+        Consumer<CallOutput> reply = output -> environment
+                .network()
+                .send(senderNodeId, new ContextMessage.JoinReply(join.joinId(), output.outcome(), output.body()));
+        HttpExchange<?> exchange = exchanges.get(join.ticket());
+        ShardInfo sender = findShard.apply(senderNodeId);
+        if (exchange == null || sender == null) {
+            reply.accept(CallOutput.createFailure(
+                    Outcome.INVALID_REQUEST, "the header " + HEADER + " names no running request"));
+        } else {
+            exchange.addJoin(new HttpExchange.Join(
+                    new CallTarget(sender.service(), join.key(), join.handler(), join.queryHandler(), join.input()),
+                    reply));
+        }
+    }
+
+    private void completeJoin(int senderNodeId, long joinId, CallOutput output) {
+        PendingJoin pending = pendingJoins.get(joinId);
+        if (pending != null && pending.shardId == senderNodeId) {
+            pendingJoins.remove(joinId);
+            pending.callback.accept(output);
+        }
+    }
+}
