@@ -1,11 +1,22 @@
-# Builds the runtime in $runtime from the checkout in $root: jars, native libraries and JVM options.
+# Builds the runtime in $runtime from the checkout or release in $root: jars, native libraries and JVM options.
+
+if [[ -f $root/pom.xml ]]; then
+  runtime=$root/build/runtime
+  common_options=$root/launcher/src/main/resources/dev/untaint/launcher/jvm.options
+  inputs=("$root"/{pom.xml,bin,*/pom.xml,*/src/main,profiles})
+else
+  # A release has its jars, and may be installed read-only.
+  runtime=${XDG_CACHE_HOME:-$HOME/.cache}/untaint/$(stat --format '%n %s %Y' "$root"/lib/untaint-*.jar | sha256sum | cut -c -16)
+  common_options=$root/bin/lib/jvm.options
+  inputs=("$root/lib")
+fi
 
 # The build records where it was made, because the AOT cache is valid for one JDK and one class path.
 build_identity="$JAVA_HOME $root"
 
 is_build_current() {
   [[ -f $runtime/stamp && $(<"$runtime/stamp") == "$build_identity" ]] &&
-    [[ -z $(find "$root"/{pom.xml,bin,*/pom.xml,*/src/main,profiles} -newer "$runtime/stamp" -print -quit) ]]
+    [[ -z $(find "${inputs[@]}" -newer "$runtime/stamp" -print -quit) ]]
 }
 
 build_if_stale() {
@@ -21,12 +32,17 @@ build_runtime() {
   echo "Building Untaint..."
   # Written first and moved last: a source file that changes during the build is then newer than the stamp.
   echo "$build_identity" >"$runtime.stamp"
-  (cd "$root" && run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package) ||
-    fail "the build failed"
+  local jars=("$root"/lib/*.jar)
+  if [[ -f $root/pom.xml ]]; then
+    (cd "$root" && run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package) ||
+      fail "the build failed"
+    IFS=: read -ra jars <<<"$(<"$root/cli/target/runtime.classpath")"
+    jars+=("$root"/cli/target/untaint-cli-*[0-9].jar)
+  fi
   # Running nodes keep the old files open, so they are unlinked and never overwritten.
   rm -rf "$runtime"
   mkdir -p "$runtime"/{lib,native}
-  { tr ':' '\n' <"$root/cli/target/runtime.classpath"; echo; } | xargs -d '\n' cp -t "$runtime/lib" "$root"/cli/target/untaint-cli-*.jar
+  cp -t "$runtime/lib" "${jars[@]}"
   extract_native_libraries
   create_aot_cache
   mv "$runtime.stamp" "$runtime/stamp"
@@ -35,7 +51,7 @@ build_runtime() {
 # Runs a main class of the build. The arguments are JVM options, the class and its arguments.
 exec_java() {
   local jars=("$runtime"/lib/*.jar) IFS=:
-  exec "$JAVA_HOME/bin/java" "@$root/launcher/src/main/resources/dev/untaint/launcher/jvm.options" \
+  exec "$JAVA_HOME/bin/java" "@$common_options" \
     "@$runtime/jvm.options" -cp "${jars[*]}${UNTAINT_CLASSPATH:+:$UNTAINT_CLASSPATH}" "$@"
 }
 
