@@ -25,5 +25,9 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
   </dependencies>
 </project>

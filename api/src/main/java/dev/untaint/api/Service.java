@@ -35,6 +35,7 @@ public final class Service {
     private final Map<String, Operation<?, ?>> operations;
     private final Map<String, EffectDefinition<?>> effects;
     private final Map<String, KeyRule> rules;
+    private final @Nullable Authenticator authenticator;
 
     private Service(Builder builder) {
         name = builder.name;
@@ -42,6 +43,7 @@ public final class Service {
         operations = copyInOrder(builder.operations);
         effects = copyInOrder(builder.effects);
         rules = copyInOrder(builder.rules);
+        authenticator = builder.authenticator;
     }
 
     /** Starts the definition of the service {@code name}. */
@@ -74,6 +76,11 @@ public final class Service {
         return rules;
     }
 
+    /** Returns the authenticator, or null if only gateways may call the service. */
+    public @Nullable Authenticator authenticator() {
+        return authenticator;
+    }
+
     private static <V> Map<String, V> copyInOrder(Map<String, V> entries) {
         return Collections.unmodifiableMap(new LinkedHashMap<>(entries));
     }
@@ -85,6 +92,7 @@ public final class Service {
         private final Map<String, Operation<?, ?>> operations = new LinkedHashMap<>();
         private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
+        private @Nullable Authenticator authenticator;
 
         private Builder(String name) {
             if (name.isEmpty()) {
@@ -137,6 +145,12 @@ public final class Service {
         /** Registers an invariant of the service's keys. */
         public Builder rule(String ruleName, KeyRule rule) {
             return register("rule", rules, ruleName, rule);
+        }
+
+        /** Sets what establishes the principal of a call that has none from a trusted gateway. */
+        public Builder authenticator(Authenticator clientAuthenticator) {
+            authenticator = clientAuthenticator;
+            return this;
         }
 
         /** Returns the service. */

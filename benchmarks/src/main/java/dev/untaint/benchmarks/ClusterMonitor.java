@@ -3,6 +3,7 @@ package dev.untaint.benchmarks;
 import dev.untaint.benchmarks.figures.Usage;
 import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.HttpClients;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
@@ -27,13 +28,15 @@ final class ClusterMonitor implements AutoCloseable {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient adminHttp;
+    private final HttpClient ingressHttp;
     private final ClusterFile cluster;
     private final AdminClient admin;
     private final String adminToken;
 
     ClusterMonitor(ClusterFile cluster, AdminClient admin) {
+        this.adminHttp = HttpClients.createAdminBuilder(cluster).build();
+        this.ingressHttp = HttpClients.createIngressBuilder(cluster).build();
         this.cluster = cluster;
         this.admin = admin;
         this.adminToken = cluster.readAdminToken();
@@ -82,7 +85,8 @@ final class ClusterMonitor implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
+        adminHttp.shutdownNow();
+        ingressHttp.shutdownNow();
     }
 
     private CompletableFuture<Usage> readUsage(NodeConfig node) {
@@ -91,6 +95,7 @@ final class ClusterMonitor implements AutoCloseable {
         if (node instanceof LogNodeConfig) {
             request.header("Authorization", "Bearer " + adminToken);
         }
+        HttpClient http = node instanceof LogNodeConfig ? adminHttp : ingressHttp;
         return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> {
                     if (response.statusCode() != Sample.OK) {

@@ -28,6 +28,9 @@ final class BenchmarkOptions {
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. Default: a range that is free.")
     @Nullable Integer basePort;
 
+    @Option(names = "--tls", description = "Creates certificates, and uses TLS on every connection.")
+    boolean tls;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Overrides a profile parameter, such as seed=2.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
@@ -38,7 +41,9 @@ final class BenchmarkOptions {
     Map<String, String> settings = new LinkedHashMap<>();
 
     ClusterSpec.Builder createSpec(Profile profile, boolean tracking) {
-        ClusterSpec.Builder spec = ManagedCluster.createSpec(profile, tracking).settings(settings);
+        ClusterSpec.Builder spec = ManagedCluster.createSpec(profile, tracking)
+                .settings(tls ? ClusterSpec.DEVELOPMENT_TLS_SETTINGS : Map.of())
+                .settings(settings);
         return basePort == null ? spec : spec.basePort(basePort);
     }
 

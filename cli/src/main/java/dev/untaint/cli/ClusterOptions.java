@@ -35,6 +35,9 @@ final class ClusterOptions {
     @Option(names = "--effect-url", paramLabel = "URL", description = "Where the example applications post effects.")
     @Nullable URI effectUrl;
 
+    @Option(names = "--tls", description = "Creates certificates, and uses TLS on every connection.")
+    boolean tls;
+
     @Option(names = "--setting", paramLabel = "NAME=VALUE", description = "A setting, such as retention_seconds=3600.")
     Map<String, String> settings = new LinkedHashMap<>();
 
@@ -63,7 +66,9 @@ final class ClusterOptions {
         return new ClusterSpec(
                 name,
                 applicationSettings,
-                base.settings().withOverrides(settings),
+                base.settings()
+                        .withOverrides(tls ? ClusterSpec.DEVELOPMENT_TLS_SETTINGS : Map.of())
+                        .withOverrides(settings),
                 shardCounts,
                 requireNonNullElse(logGroupCount, base.logGroupCount()),
                 requireNonNullElse(basePort, base.basePort()),

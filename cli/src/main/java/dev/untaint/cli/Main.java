@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             BenchAgentCommand.class,
             ClusterCommand.class,
             RepairCommand.class,
+            TlsCommand.class,
             RunNodeCommand.class
         })
 public final class Main {

@@ -41,23 +41,33 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .build();
+    private final HttpClient http;
     private final AtomicInteger urlIndex = new AtomicInteger();
     private final List<URI> urls;
     private final String token;
     private final Duration retryTimeout;
 
+    /** Creates a client that verifies HTTPS servers against the JVM's default trust store. */
     public AdminClient(List<URI> urls, String token, Duration retryTimeout) {
+        this(HttpClient.newBuilder(), urls, token, retryTimeout);
+    }
+
+    /** Creates a client with any token. With TLS it talks only to servers that have a log node's certificate. */
+    public AdminClient(ClusterFile cluster, String token, Duration retryTimeout) {
+        this(HttpClients.createAdminBuilder(cluster), cluster.getAdminUrls(), token, retryTimeout);
+    }
+
+    private AdminClient(HttpClient.Builder builder, List<URI> urls, String token, Duration retryTimeout) {
+        this.http = builder.version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(CONNECT_TIMEOUT)
+                .build();
         this.urls = List.copyOf(urls);
         this.token = token;
         this.retryTimeout = retryTimeout;
     }
 
     public AdminClient(ClusterFile cluster) {
-        this(cluster.getAdminUrls(), cluster.readAdminToken(), DEFAULT_RETRY_TIMEOUT);
+        this(cluster, cluster.readAdminToken(), DEFAULT_RETRY_TIMEOUT);
     }
 
     /** Returns the id of a new repair. Without {@code apply} it stops at {@code planned} and changes nothing. */

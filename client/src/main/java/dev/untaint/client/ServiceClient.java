@@ -21,12 +21,12 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http;
     private final ClusterFile cluster;
     private final Topology topology;
 
     public ServiceClient(ClusterFile cluster) {
+        this.http = HttpClients.createIngressBuilder(cluster).build();
         this.cluster = cluster;
         this.topology = cluster.toTopology();
     }

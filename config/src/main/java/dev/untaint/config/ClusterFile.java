@@ -72,12 +72,8 @@ public record ClusterFile(
             require(version == FORMAT_VERSION, "format_version must be %d, but is %d", FORMAT_VERSION, version);
             root.remove(List.of("format_version", "admin_urls"));
             root.putIfAbsent("application_settings", root.objectNode());
-            root.putIfAbsent("settings", root.objectNode());
             root.putIfAbsent("added_nodes", root.arrayNode());
-            if (root.get("settings") instanceof ObjectNode overrides) {
-                root.set("settings", ConfigJson.toObject(Settings.DEFAULTS).setAll(overrides));
-            }
-            return ConfigJson.convert(root, ClusterFile.class);
+            return ConfigJson.convert(Settings.addDefaults(root), ClusterFile.class);
         } catch (InvalidConfigException e) {
             throw new InvalidConfigException(file + ": " + e.getMessage(), e);
         }

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** Checks that a list of nodes forms a cluster: complete groups and services, and no resource used twice. */
 final class NodeValidator {
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
+    static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
     static final Pattern LOOPBACK = Pattern.compile("localhost|::1|127(\\.\\d{1,3}){3}");
     private static final int MAX_PORT = 65_535;
 
@@ -43,10 +43,17 @@ final class NodeValidator {
         for (NodeConfig node : nodes) {
             validator.validateResources(node);
             require(
-                    settings.allowInsecureNetwork() || node.isOnLoopback(),
-                    "node %s: host %s is not loopback, which requires the setting allow_insecure_network",
+                    settings.tlsEnabled() || settings.allowInsecureNetwork() || node.isOnLoopback(),
+                    "node %s: host %s is not loopback, which requires the setting tls_enabled or allow_insecure_network",
                     node.name(),
                     node.host());
+            require(
+                    settings.getUrlScheme().equals(node.getBaseUrl().getScheme()),
+                    "node %s: URL %s must have the scheme %s, since tls_enabled is %s",
+                    node.name(),
+                    node.getBaseUrl(),
+                    settings.getUrlScheme(),
+                    settings.tlsEnabled());
             switch (node) {
                 case LogNodeConfig logNode -> validator.validateLogNode(logNode);
                 case ServiceNodeConfig serviceNode -> validator.validateServiceNode(serviceNode);

@@ -3,6 +3,7 @@ package dev.untaint.config;
 import static dev.untaint.config.InvalidConfigException.require;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -14,6 +15,10 @@ import tools.jackson.databind.node.ObjectNode;
  * @param maxClosureRequests a repair whose closure exceeds this many requests is refused
  * @param maxKeyBytes the limit for a key, and for a field name
  * @param allowInsecureNetwork permits unauthenticated plain-text listeners on hosts other than loopback
+ * @param tlsEnabled every listener uses TLS, and nodes authenticate each other
+ * @param tlsDirectory holds the certificates; a relative path starts in the directory of the admin token file
+ * @param trustedGateways with TLS, the names of the certificates whose holders may set a call's principal
+ * @param exposeDevelopmentHandlers with TLS, makes the handlers reachable that are public only in development
  */
 public record Settings(
         long retentionSeconds,
@@ -25,9 +30,26 @@ public record Settings(
         int maxFieldsPerKey,
         int maxCallsPerRequest,
         int maxCallDepth,
-        boolean allowInsecureNetwork) {
+        boolean allowInsecureNetwork,
+        boolean tlsEnabled,
+        String tlsDirectory,
+        List<String> trustedGateways,
+        boolean exposeDevelopmentHandlers) {
     public static final Settings DEFAULTS = new Settings(
-            Duration.ofDays(30).toSeconds(), true, 100_000_000, 1 << 10, 1 << 20, 8 << 20, 100_000, 10_000, 64, false);
+            Duration.ofDays(30).toSeconds(),
+            true,
+            100_000_000,
+            1 << 10,
+            1 << 20,
+            8 << 20,
+            100_000,
+            10_000,
+            64,
+            false,
+            false,
+            "tls",
+            List.of(),
+            false);
 
     public Settings {
         requirePositive("retention_seconds", retentionSeconds);
@@ -38,6 +60,34 @@ public record Settings(
         requirePositive("max_fields_per_key", maxFieldsPerKey);
         requirePositive("max_calls_per_request", maxCallsPerRequest);
         requirePositive("max_call_depth", maxCallDepth);
+        require(!(tlsEnabled && allowInsecureNetwork), "tls_enabled and allow_insecure_network exclude each other");
+        trustedGateways = List.copyOf(trustedGateways);
+        for (String gateway : trustedGateways) {
+            require(
+                    NodeValidator.NAME.matcher(gateway).matches(),
+                    "trusted_gateways: '%s' must match %s",
+                    gateway,
+                    NodeValidator.NAME);
+        }
+    }
+
+    /** Returns the scheme of every node's URL. */
+    public String getUrlScheme() {
+        return tlsEnabled ? "https" : "http";
+    }
+
+    /** A cluster without TLS is on loopback, or has been declared insecure. */
+    public boolean servesDevelopmentHandlers() {
+        return !tlsEnabled || exposeDevelopmentHandlers;
+    }
+
+    /** Gives the member {@code settings} of {@code parent} the default of each setting that it omits. */
+    public static ObjectNode addDefaults(ObjectNode parent) {
+        parent.putIfAbsent("settings", parent.objectNode());
+        if (parent.get("settings") instanceof ObjectNode overrides) {
+            parent.set("settings", ConfigJson.toObject(DEFAULTS).setAll(overrides));
+        }
+        return parent;
     }
 
     /** Returns a copy with the given members replaced. Names are those of the file, such as {@code max_call_depth}. */

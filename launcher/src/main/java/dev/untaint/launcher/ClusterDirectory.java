@@ -4,12 +4,14 @@ import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
+import dev.untaint.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,6 +53,9 @@ public record ClusterDirectory(Path path) {
                 ClusterFile clusterFile = ClusterLayout.createClusterFile(spec, created.path);
                 ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
                 writeToken(clusterFile.adminTokenFile());
+                if (spec.settings().tlsEnabled()) {
+                    CertificateIssuer.issueCertificates(clusterFile, Instant.now());
+                }
                 clusterFile.write(created.getClusterFilePath());
             }
             return created;
@@ -77,7 +82,8 @@ public record ClusterDirectory(Path path) {
     }
 
     public ClusterSpec readSpec() {
-        return ConfigJson.convert(ConfigJson.readObject(path.resolve(SPEC_FILE_NAME)), ClusterSpec.class);
+        return ConfigJson.convert(
+                Settings.addDefaults(ConfigJson.readObject(path.resolve(SPEC_FILE_NAME))), ClusterSpec.class);
     }
 
     private void requireSameShape(ClusterSpec spec) {

@@ -11,6 +11,7 @@ import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -134,6 +135,9 @@ public final class ClusterGrowth implements AutoCloseable {
         ClusterFile extended = file.withAddedNodes(nodes);
         if (isLocal(extended)) {
             nodes.forEach(Ports::requireFree);
+            if (extended.settings().tlsEnabled()) {
+                CertificateIssuer.issueCertificates(extended, Instant.now());
+            }
         }
         extended.write(directory.getClusterFilePath());
         return nodes;

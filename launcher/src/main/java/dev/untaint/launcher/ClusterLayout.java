@@ -20,7 +20,11 @@ public final class ClusterLayout {
 
     private ClusterLayout(ClusterSpec spec, Path directory) {
         this.spec = spec;
-        allocator = new NodeAllocator(directory.resolve("data"), directory.resolve("run"), _ -> spec.basePort());
+        allocator = new NodeAllocator(
+                spec.settings().getUrlScheme(),
+                directory.resolve("data"),
+                directory.resolve("run"),
+                _ -> spec.basePort());
     }
 
     /** Returns a cluster file with a new cluster id, whose paths lie below the absolute path {@code directory}. */

@@ -32,6 +32,10 @@ public record ClusterSpec(
         List<String> logJvmOptions) {
     public static final int DEFAULT_BASE_PORT = 7000;
 
+    /** The settings that turn on TLS for development and tests, with one gateway certificate for the clients. */
+    public static final Map<String, Object> DEVELOPMENT_TLS_SETTINGS =
+            Map.of("tls_enabled", true, "trusted_gateways", List.of("gateway"), "expose_development_handlers", true);
+
     public ClusterSpec {
         applicationSettings = Collections.unmodifiableMap(new TreeMap<>(applicationSettings));
         shardCounts = Collections.unmodifiableMap(new LinkedHashMap<>(shardCounts));
@@ -95,7 +99,7 @@ public record ClusterSpec(
             return this;
         }
 
-        /** Hosts other than loopback also need the setting {@code allow_insecure_network}. */
+        /** Hosts other than loopback also need the setting {@code tls_enabled} or {@code allow_insecure_network}. */
         public Builder hosts(List<String> forServices, List<String> forLogNodes) {
             serviceHosts = forServices;
             logHosts = forLogNodes;

@@ -44,9 +44,10 @@ public final class InProcessCluster implements AutoCloseable {
     /** Starts every stopped node and returns when all serve. */
     public void up() throws InterruptedException {
         clusterFile.nodes().forEach(node -> startNode(node.name()));
+        Readiness readiness = new Readiness(clusterFile);
         Instant deadline = Instant.now().plus(READY_TIMEOUT);
         for (NodeConfig node : clusterFile.nodes()) {
-            while (!Readiness.isReady(node)) {
+            while (!readiness.isReady(node)) {
                 if (Instant.now().isAfter(deadline)) {
                     throw new LaunchException("node %s did not become ready within %d s"
                             .formatted(node.name(), READY_TIMEOUT.toSeconds()));

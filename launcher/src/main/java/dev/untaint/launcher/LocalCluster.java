@@ -128,6 +128,7 @@ public final class LocalCluster {
 
     private void startAndAwait(List<NodeConfig> nodes, List<ProcessHandle> started) throws InterruptedException {
         ClusterSpec spec = directory.readSpec();
+        Readiness readiness = new Readiness(clusterFile);
         // Log nodes wait for each other and shards wait for them, so they start first and all at once.
         Queue<NodeConfig> queued = new ArrayDeque<>(nodes.stream()
                 .sorted(Comparator.comparing(node -> !(node instanceof LogNodeConfig)))
@@ -145,7 +146,7 @@ public final class LocalCluster {
             }
             Thread.sleep(POLL_INTERVAL);
             starting.forEach(LocalCluster::requireAlive);
-            if (starting.keySet().removeIf(node -> Readiness.isReady(node.getNode()))) {
+            if (starting.keySet().removeIf(node -> readiness.isReady(node.getNode()))) {
                 deadline = Instant.now().plus(START_PROGRESS_TIMEOUT);
             } else if (Instant.now().isAfter(deadline)) {
                 NodeProcess node = starting.keySet().iterator().next();

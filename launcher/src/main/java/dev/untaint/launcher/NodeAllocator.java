@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the entries of nodes: names, consecutive ports on each host, and paths. Not thread-safe. */
 final class NodeAllocator {
+    private final String urlScheme;
     private final Path dataRoot;
     private final Path pidRoot;
     private final ToIntFunction<String> firstPortByHost;
     private final Map<String, Integer> usedPortCounts = new HashMap<>();
 
-    NodeAllocator(Path dataRoot, Path pidRoot, ToIntFunction<String> firstPortByHost) {
+    NodeAllocator(String urlScheme, Path dataRoot, Path pidRoot, ToIntFunction<String> firstPortByHost) {
+        this.urlScheme = urlScheme;
         this.dataRoot = dataRoot;
         this.pidRoot = pidRoot;
         this.firstPortByHost = firstPortByHost;
@@ -36,6 +38,7 @@ final class NodeAllocator {
         int lowestPort = streamPorts(file.nodes().stream()).min().orElseThrow();
         require(last.dataDirectory().getParent() != null, "node %s: data_directory must not be /", last.name());
         return new NodeAllocator(
+                file.settings().getUrlScheme(),
                 last.dataDirectory().resolveSibling(""),
                 last.pidFile().resolveSibling(""),
                 host -> basePort != null
@@ -81,7 +84,7 @@ final class NodeAllocator {
     }
 
     private URI allocateUrl(String host) {
-        return URI.create("http://" + host + ":" + allocatePorts(host, 1));
+        return URI.create(urlScheme + "://" + host + ":" + allocatePorts(host, 1));
     }
 
     /** Returns the first of {@code count} consecutive ports. */

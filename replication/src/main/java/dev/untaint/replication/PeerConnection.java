@@ -9,6 +9,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.Arrays;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.IOUtils;
@@ -35,21 +36,36 @@ final class PeerConnection implements Closeable {
     private static final int REFUSED = 2;
     private static final int BUFFER_BYTES = 32 << 10;
     private static final int MAX_BODY_BYTES = 256 << 20;
+    private static final int MAX_INITIAL_BODY_BYTES = 4 << 20;
     private static final int MAX_REASON_LENGTH = 1000;
     private static final long NOT_WRITING = Long.MIN_VALUE;
 
     private final Socket socket;
-    private final DataInputStream input;
-    private final DataOutputStream output;
+    private DataInputStream input;
+    private DataOutputStream output;
     private volatile long writeStartNanos = NOT_WRITING;
 
     PeerConnection(Socket socket, int readTimeoutMillis) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(readTimeoutMillis);
-        input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES));
+        openStreams(socket);
+    }
+
+    /**
+     * Switches to TLS, before any other use. The whole handshake has the write timeout. {@link #close} still closes the
+     * TCP socket, because closing a TLS socket waits for a blocked write.
+     */
+    void startTls(PeerTls tls, int replica) throws IOException {
+        writeStartNanos = System.nanoTime();
+        openStreams(tls.secureSocket(socket, replica));
+        writeStartNanos = NOT_WRITING;
+    }
+
+    private void openStreams(Socket source) throws IOException {
+        input = new DataInputStream(new BufferedInputStream(source.getInputStream(), BUFFER_BYTES));
         output = new DataOutputStream(
-                new BufferedOutputStream(new TimedOutputStream(socket.getOutputStream()), BUFFER_BYTES));
+                new BufferedOutputStream(new TimedOutputStream(source.getOutputStream()), BUFFER_BYTES));
     }
 
     DataInputStream getInput() {
@@ -65,7 +81,15 @@ final class PeerConnection implements Closeable {
     }
 
     RequestType readRequestType() throws IOException {
-        return RequestType.values()[input.readUnsignedByte()];
+        return readConstant(input, RequestType.values());
+    }
+
+    static <T> T readConstant(DataInputStream source, T[] constants) throws IOException {
+        int ordinal = source.readUnsignedByte();
+        if (ordinal >= constants.length) {
+            throw new IOException("ordinal must be below " + constants.length + ", got " + ordinal);
+        }
+        return constants[ordinal];
     }
 
     /** Sends the buffered request and returns when the reply's body is next in the input. */
@@ -109,8 +133,14 @@ final class PeerConnection implements Closeable {
         if (length < 0 || length > MAX_BODY_BYTES) {
             throw new IOException("body length must be in 0.." + MAX_BODY_BYTES + ", got " + length);
         }
-        byte[] bytes = new byte[length];
+        // A declared length alone allocates little: a larger array grows with the bytes that have arrived.
+        byte[] bytes = new byte[Math.min(length, MAX_INITIAL_BODY_BYTES)];
         input.readFully(bytes);
+        while (bytes.length < length) {
+            int offset = bytes.length;
+            bytes = Arrays.copyOf(bytes, Math.min(length, 2 * offset));
+            input.readFully(bytes, offset, bytes.length - offset);
+        }
         return bytes;
     }
 

@@ -20,9 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A replica's listening socket and its connections to the other two. Thread-safe.
  *
- * <p>Raft messages, status queries and checkpoint transfers all use it, and it creates every socket, so TLS belongs in
- * {@link #bindSocket} and {@link #connect}. Each inbound connection has a thread; past {@link #MAX_INBOUND_CONNECTIONS}
- * new ones are closed.
+ * <p>Raft messages, status queries and checkpoint transfers all use it, with {@link PeerTls} if the options have it.
+ * Each inbound connection has a thread; past {@link #MAX_INBOUND_CONNECTIONS} new ones are closed.
  */
 final class PeerNetwork implements Closeable {
     /** Reads the body of one request and writes the reply. An exception is sent as a refusal. */
@@ -72,7 +71,7 @@ final class PeerNetwork implements Closeable {
         Socket socket = new Socket();
         try {
             socket.connect(resolveAddress(replica), CONNECT_TIMEOUT_MILLIS);
-            PeerConnection connection = registerConnection(socket, REPLY_TIMEOUT_MILLIS);
+            PeerConnection connection = registerConnection(socket, replica, REPLY_TIMEOUT_MILLIS);
             connection.getOutput().writeUTF(formatHandshake(replica));
             return connection;
         } catch (IOException e) {
@@ -118,12 +117,16 @@ final class PeerNetwork implements Closeable {
         return "protocol " + PROTOCOL_VERSION + ", group " + options.getGroupUuid() + ", replica " + replica;
     }
 
-    private PeerConnection registerConnection(Socket socket, int readTimeoutMillis) throws IOException {
+    private PeerConnection registerConnection(Socket socket, int replica, int readTimeoutMillis) throws IOException {
         connections.removeIf(PeerConnection::isClosed);
         PeerConnection connection = new PeerConnection(socket, readTimeoutMillis);
         connections.add(connection);
         if (serverSocket.isClosed()) {
             connection.close();
+        }
+        PeerTls tls = options.tls();
+        if (tls != null) {
+            connection.startTls(tls, replica);
         }
         return connection;
     }
@@ -148,7 +151,7 @@ final class PeerNetwork implements Closeable {
 
     private void serveSocket(Socket socket, RequestHandler handler) {
         try (socket) {
-            PeerConnection connection = registerConnection(socket, IDLE_TIMEOUT_MILLIS);
+            PeerConnection connection = registerConnection(socket, PeerTls.INBOUND, IDLE_TIMEOUT_MILLIS);
             try {
                 serveRequests(connection, handler);
             } catch (IOException | RuntimeException e) {

@@ -20,7 +20,7 @@ record PeerStatus(long term, TermIndex lastEntry, Health health) {
         return new PeerStatus(
                 input.readLong(),
                 TermIndex.valueOf(input.readLong(), input.readLong()),
-                Health.values()[input.readUnsignedByte()]);
+                PeerConnection.readConstant(input, Health.values()));
     }
 
     void sendReply(PeerConnection connection) throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one {@link RaftReplica}.
@@ -20,6 +21,7 @@ import java.util.UUID;
  *     4 KiB more than its size
  * @param minEntryInterval the time to wait after an entry that is less than half full; an entry has a fixed CPU cost,
  *     so a few milliseconds trade commit latency for CPU on a small machine
+ * @param tls null for plain TCP
  */
 public record ReplicaOptions(
         Path directory,
@@ -29,7 +31,8 @@ public record ReplicaOptions(
         List<InetSocketAddress> peers,
         int preferredLeader,
         long checkpointThresholdBytes,
-        Duration minEntryInterval) {
+        Duration minEntryInterval,
+        @Nullable PeerTls tls) {
     public static final int REPLICA_COUNT = 3;
     public static final long DEFAULT_CHECKPOINT_THRESHOLD_BYTES = 64L << 20;
 
@@ -55,7 +58,29 @@ public record ReplicaOptions(
             List<InetSocketAddress> peers,
             int preferredLeader,
             long checkpointThresholdBytes) {
-        this(directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, Duration.ZERO);
+        this(
+                directory,
+                clusterId,
+                groupName,
+                replica,
+                peers,
+                preferredLeader,
+                checkpointThresholdBytes,
+                Duration.ZERO,
+                null);
+    }
+
+    public ReplicaOptions withTls(@Nullable PeerTls peerTls) {
+        return new ReplicaOptions(
+                directory,
+                clusterId,
+                groupName,
+                replica,
+                peers,
+                preferredLeader,
+                checkpointThresholdBytes,
+                minEntryInterval,
+                peerTls);
     }
 
     UUID getGroupUuid() {

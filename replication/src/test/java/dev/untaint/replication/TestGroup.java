@@ -75,7 +75,8 @@ final class TestGroup implements AutoCloseable {
                 getPeers(replica),
                 1,
                 checkpointThresholdBytes,
-                minEntryInterval));
+                minEntryInterval,
+                null));
     }
 
     void startAll() throws IOException {

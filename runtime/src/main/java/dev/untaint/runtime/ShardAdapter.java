@@ -7,6 +7,7 @@ import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.CallOutput;
@@ -118,6 +119,11 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         if (shard != null) {
             shard.onDisconnect(nodeId);
         }
+    }
+
+    @Override
+    public int findResponder(MessagePolicy.Awaited kind, long id) {
+        return shard == null ? MessagePolicy.NO_RESPONDER : shard.findResponder(kind, id);
     }
 
     private static CallResponse toCallResponse(CallOutput output, long requestId, int epoch, boolean underRepair) {

@@ -6,6 +6,8 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
+import dev.untaint.config.tls.Authority;
+import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.shard.Limits;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.shard.ShardOptions;
@@ -16,6 +18,7 @@ import dev.untaint.runtime.http.CallResponse;
 import dev.untaint.runtime.http.HttpLimits;
 import dev.untaint.runtime.http.HttpServer;
 import dev.untaint.runtime.http.Ingress;
+import dev.untaint.runtime.http.IngressGuard;
 import dev.untaint.runtime.store.RocksStore;
 import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.NodeHost;
@@ -120,10 +123,18 @@ public final class ShardServer implements AutoCloseable {
         NodeEventLoop loop = host.getLoop();
         host.start(adapter);
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
-        httpServer = new HttpServer(loop, node.getHttpAddress(), httpLimits, new Ingress(adapter));
+        httpServer = new HttpServer(
+                loop,
+                node.getHttpAddress(),
+                httpLimits,
+                IngressGuard.protect(new Ingress(adapter), service, host::getClusterFile, loop),
+                ClusterTls.find(cluster)
+                        .map(tls -> tls.createNodeContext(node.name(), Authority.GATEWAY))
+                        .orElse(null));
         RocksStore opened = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
         store = opened;
-        ServiceHost code = new ServiceHost(service, loop, HandlerScheduler.create(), adapter.getTickets());
+        ServiceHost code = new ServiceHost(
+                service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
         loop.run(() -> adapter.start(new Shard(
                 node.toShardInfo(),
                 cluster.toTopology(),

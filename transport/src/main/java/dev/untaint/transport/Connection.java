@@ -87,7 +87,9 @@ final class Connection extends ByteToMessageDecoder {
     /** Closes at once, without telling the peer object. */
     void discard() {
         state = State.CLOSED;
-        channel.close();
+        // From the first context, a close skips the TLS handler, which would wait to flush and send an alert.
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        (first == null ? channel : first).close();
     }
 
     void tick(int elapsedMillis) {
@@ -176,7 +178,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void handleHandshake(Handshake handshake) {
-        Peer sender = transport.authenticate(handshake);
+        Peer sender = transport.authenticate(handshake, channel);
         if (peer == null) {
             sender.onInboundHandshake(this, handshake);
         } else if (peer == sender) {

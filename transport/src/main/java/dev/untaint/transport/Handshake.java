@@ -20,6 +20,10 @@ record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long in
     private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
 
     static Handshake decode(ByteBuf payload) {
+        if (payload.readableBytes() < FIXED_BYTES) {
+            throw new ProtocolViolationException(
+                    "a handshake needs " + FIXED_BYTES + " bytes, but has " + payload.readableBytes());
+        }
         int version = payload.readInt();
         if (version != PROTOCOL_VERSION) {
             throw new ProtocolViolationException("protocol version is " + version + ", expected " + PROTOCOL_VERSION);

@@ -1,7 +1,9 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
 import dev.untaint.core.cluster.Network;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.Message;
 import io.netty.buffer.ByteBuf;
@@ -41,6 +43,7 @@ public final class Transport implements Network, AutoCloseable {
     private final Supplier<ClusterFile> clusterFile;
     private final int nodeId;
     private final TransportOptions options;
+    private final @Nullable TransportSecurity security;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
@@ -60,6 +63,7 @@ public final class Transport implements Network, AutoCloseable {
         this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
+        this.security = TransportSecurity.create(clusterFile.get(), nodeId);
     }
 
     /**
@@ -70,7 +74,10 @@ public final class Transport implements Network, AutoCloseable {
     public void start(TransportListener listener) {
         Channel server = loop.listen(clusterFile.get().getAddress(nodeId), this::accept);
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
-        running = new Running(listener, server, loop.scheduleRepeatedly(tickMillis, () -> tick(tickMillis)));
+        running = new Running(
+                security == null ? listener : new AuthorizingListener(listener, clusterFile, nodeId),
+                server,
+                loop.scheduleRepeatedly(tickMillis, () -> tick(tickMillis)));
     }
 
     @Override
@@ -133,7 +140,7 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
-    Peer authenticate(Handshake handshake) {
+    Peer authenticate(Handshake handshake, Channel channel) {
         ClusterFile cluster = clusterFile.get();
         if (!handshake.clusterId().equals(cluster.clusterId())) {
             throw new ProtocolViolationException("the peer's cluster id is not " + cluster.clusterId());
@@ -142,7 +149,11 @@ public final class Transport implements Network, AutoCloseable {
             throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"
                     .formatted(nodeId, handshake.senderNodeId(), handshake.receiverNodeId()));
         }
-        return getPeer(cluster.getNode(handshake.senderNodeId()).getNodeId());
+        NodeConfig sender = cluster.getNode(handshake.senderNodeId());
+        if (security != null) {
+            security.verifyIdentity(channel, sender);
+        }
+        return getPeer(sender.getNodeId());
     }
 
     Connection addConnection(Channel channel, @Nullable Peer peer) {
@@ -155,6 +166,9 @@ public final class Transport implements Network, AutoCloseable {
         Connection connection = new Connection(this, channel, peer);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> connections.remove(connection));
+        if (security != null) {
+            security.addHandler(channel, peer != null);
+        }
         channel.pipeline().addLast(connection);
         return connection;
     }
@@ -173,7 +187,8 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     void deliver(int senderNodeId, ByteBuf payload) {
-        deliver(senderNodeId, Message.CODEC.decode(ByteBufUtil.getBytes(payload)));
+        int maxElementCount = NodeIds.isLogNode(senderNodeId) ? Integer.MAX_VALUE : Message.MAX_ELEMENTS_FROM_SHARD;
+        deliver(senderNodeId, Message.CODEC.decode(ByteBufUtil.getBytes(payload), maxElementCount));
     }
 
     void reportLoss(int peerNodeId) {

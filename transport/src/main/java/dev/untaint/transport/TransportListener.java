@@ -1,6 +1,7 @@
 package dev.untaint.transport;
 
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.MessagePolicy;
 
 /** Receives a {@link Transport}'s events on its event loop, never from within {@code send}. */
 public interface TransportListener {
@@ -9,4 +10,9 @@ public interface TransportListener {
 
     /** Reports that messages to or from {@code nodeId} may have been lost. The next send reconnects. */
     void onDisconnect(int nodeId);
+
+    /** See {@link MessagePolicy.Responders}. Only a shard waits for the answers of other shards. */
+    default int findResponder(MessagePolicy.Awaited kind, long id) {
+        return MessagePolicy.NO_RESPONDER;
+    }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.load;
 
+import dev.untaint.config.tls.ClusterTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,12 +10,15 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of one event loop to one gateway shard, opened on demand. Owned by that event loop.
@@ -37,7 +41,7 @@ final class ConnectionPool {
     private final Deque<Exchange> queue = new ArrayDeque<>();
     private int connectingCount;
 
-    ConnectionPool(EventLoop eventLoop, InetSocketAddress address, int maxConnectionCount) {
+    ConnectionPool(EventLoop eventLoop, InetSocketAddress address, @Nullable SSLContext tls, int maxConnectionCount) {
         this.host = address.getHostString() + ":" + address.getPort();
         this.maxConnectionCount = maxConnectionCount;
         bootstrap = new Bootstrap()
@@ -48,6 +52,9 @@ final class ConnectionPool {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(new SslHandler(ClusterTls.createEngine(tls, true)));
+                        }
                         channel.pipeline()
                                 .addLast(new HttpResponseDecoder(new HttpDecoderConfig().setValidateHeaders(false)));
                     }

@@ -5,6 +5,7 @@ import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.examples.tamberlo.Gateway;
 import io.netty.channel.EventLoop;
@@ -20,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a workload to the gateway over HTTP. Its threads share nothing: each has its own connections, slice of the
@@ -33,16 +36,21 @@ public final class LoadGenerator implements LoadSource {
     private final EventLoopGroup eventLoops;
     private final List<Router> routers = new ArrayList<>();
 
-    /** {@code gateways} holds the HTTP address of each gateway shard, by shard index. */
+    /** {@code gateways} holds the HTTP address of each gateway shard, by shard index. {@code tls} is null for HTTP. */
     public LoadGenerator(
-            Workload workload, Slice slice, int threadCount, Topology topology, List<InetSocketAddress> gateways) {
+            Workload workload,
+            Slice slice,
+            int threadCount,
+            Topology topology,
+            List<InetSocketAddress> gateways,
+            @Nullable SSLContext tls) {
         this.workload = workload;
         this.slice = slice;
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
         for (int index = 0; index < threadCount; index++) {
             EventLoop eventLoop = eventLoops.next();
-            var router = new Router(eventLoop, topology, gateways, MAX_CONNECTION_COUNT / threadCount);
+            var router = new Router(eventLoop, topology, gateways, tls, MAX_CONNECTION_COUNT / threadCount);
             var _ = eventLoop.scheduleWithFixedDelay(router::failTimedOutRequests, 1, 1, TimeUnit.SECONDS);
             routers.add(router);
         }
@@ -55,7 +63,15 @@ public final class LoadGenerator implements LoadSource {
                 .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
                 .map(NodeConfig::getHttpAddress)
                 .toList();
-        return new LoadGenerator(workload, slice, threadCount, cluster.toTopology(), gateways);
+        return new LoadGenerator(
+                workload,
+                slice,
+                threadCount,
+                cluster.toTopology(),
+                gateways,
+                ClusterTls.find(cluster)
+                        .map(ClusterTls::createIngressClientContext)
+                        .orElse(null));
     }
 
     @Override

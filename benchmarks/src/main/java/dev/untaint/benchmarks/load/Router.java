@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each request of one event loop to the gateway shard that owns its key. Queries and commands have separate
@@ -23,12 +25,17 @@ final class Router {
     private final List<ConnectionPool> commandPools;
 
     /** {@code gateways} holds the HTTP address of each gateway shard, by shard index. */
-    Router(EventLoop eventLoop, Topology topology, List<InetSocketAddress> gateways, int maxConnectionCount) {
+    Router(
+            EventLoop eventLoop,
+            Topology topology,
+            List<InetSocketAddress> gateways,
+            @Nullable SSLContext tls,
+            int maxConnectionCount) {
         this.eventLoop = eventLoop;
         this.topology = topology;
         int poolSize = Math.max(MIN_POOL_SIZE, maxConnectionCount / (2 * gateways.size()));
         Function<InetSocketAddress, ConnectionPool> createPool =
-                address -> new ConnectionPool(eventLoop, address, poolSize);
+                address -> new ConnectionPool(eventLoop, address, tls, poolSize);
         queryPools = gateways.stream().map(createPool).toList();
         commandPools = gateways.stream().map(createPool).toList();
     }

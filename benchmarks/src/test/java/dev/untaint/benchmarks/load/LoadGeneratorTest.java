@@ -152,15 +152,15 @@ class LoadGeneratorTest {
     }
 
     private LoadGenerator createGenerator(Slice slice) {
-        return new LoadGenerator(workload, slice, 2, topology, List.of(server.getAddress()));
+        return new LoadGenerator(workload, slice, 2, topology, List.of(server.getAddress()), null);
     }
 
     private GeneratorServer createGeneratorServer() throws IOException {
         return new GeneratorServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 TOKEN,
-                (received, slice) ->
-                        new LoadGenerator(new Workload(received), slice, 2, topology, List.of(server.getAddress())));
+                (received, slice) -> new LoadGenerator(
+                        new Workload(received), slice, 2, topology, List.of(server.getAddress()), null));
     }
 
     private static URI getUrl(GeneratorServer agent) {

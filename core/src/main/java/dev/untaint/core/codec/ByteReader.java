@@ -13,6 +13,7 @@ public final class ByteReader {
     private byte[] bytes;
     private int limit;
     private int position;
+    private long remainingElementCount = Long.MAX_VALUE;
 
     public ByteReader(byte[] bytes) {
         this(bytes, 0, bytes.length);
@@ -90,6 +91,22 @@ public final class ByteReader {
                     "length " + length + " exceeds the remaining " + (limit - position) + " bytes");
         }
         return (int) length;
+    }
+
+    /** Bounds the sum of all further results of {@link #readElementCount}. */
+    public void limitElements(int maxCount) {
+        remainingElementCount = maxCount;
+    }
+
+    /** Like {@link #readLength}, for elements that take many times their encoded size in memory. */
+    public int readElementCount() {
+        int count = readLength();
+        if (count > remainingElementCount) {
+            throw new MalformedDataException(
+                    "element count " + count + " exceeds the remaining limit of " + remainingElementCount);
+        }
+        remainingElementCount -= count;
+        return count;
     }
 
     /** Skips a byte string, and returns its length. */

@@ -14,7 +14,13 @@ public interface Codec<T> {
 
     /** Decodes all of {@code bytes}, or throws {@link MalformedDataException}. */
     default T decode(byte[] bytes) {
+        return decode(bytes, Integer.MAX_VALUE);
+    }
+
+    /** Like {@link #decode(byte[])}, for a value with at most {@code maxElementCount} elements in all its lists. */
+    default T decode(byte[] bytes, int maxElementCount) {
         ByteReader reader = new ByteReader(bytes);
+        reader.limitElements(maxElementCount);
         T value = read(reader);
         if (reader.hasRemaining()) {
             throw new MalformedDataException("unexpected bytes after position " + reader.getPosition());

@@ -44,7 +44,7 @@ public final class Codecs {
                     }
                 },
                 reader -> {
-                    int count = reader.readLength();
+                    int count = reader.readElementCount();
                     List<T> values = new ArrayList<>(Math.min(count, 1024));
                     for (int index = 0; index < count; index++) {
                         values.add(element.read(reader));
@@ -108,7 +108,7 @@ public final class Codecs {
     }
 
     private static long[] readDifferences(ByteReader reader) {
-        long[] values = new long[reader.readLength()];
+        long[] values = new long[reader.readElementCount()];
         long previous = 0;
         for (int index = 0; index < values.length; index++) {
             previous += reader.readSigned();

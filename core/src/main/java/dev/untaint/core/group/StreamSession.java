@@ -2,6 +2,7 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.message.StreamMessage;
@@ -24,6 +25,9 @@ final class StreamSession {
 
     /** Beyond this backlog of the log, appends are dropped, and the shards resend them. */
     private static final long MAX_PENDING_BYTES = 64 << 20;
+
+    /** The replicated log takes commands of up to 40 MiB, and a refusal there would affect every stream. */
+    private static final int MAX_APPEND_BYTES = (40 << 20) - 1_024;
 
     private static final int FETCH_BYTES = 1 << 20;
 
@@ -137,6 +141,10 @@ final class StreamSession {
                 && !changingOwner
                 && append.sequence() == proposedSequence + 1
                 && term.log.getPendingBytes() < MAX_PENDING_BYTES) {
+            if (append.records().length > MAX_APPEND_BYTES) {
+                throw new MalformedDataException(
+                        "an append has " + append.records().length + " bytes; the limit is " + MAX_APPEND_BYTES);
+            }
             RecordView.validateRecords(append.records(), append.recordCount());
             proposedSequence++;
             heardMillis = term.node.getMonotonicMillis();

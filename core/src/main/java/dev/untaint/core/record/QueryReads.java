@@ -8,6 +8,8 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -22,7 +24,18 @@ import java.util.function.ToLongFunction;
 public final class QueryReads {
     private static final int FORMAT_VERSION = 1;
     private static final int COMPRESSION_LEVEL = 1;
-    private static final int MAX_DECODED_BYTES = 256 << 20;
+
+    /** A shard's batch has at most 8,192 reads and operations, plus one step of up to 32 MiB. */
+    private static final int MAX_DECODED_BYTES = 64 << 20;
+
+    private static final int MAX_READ_COUNT = 1 << 16;
+    private static final int MAX_OP_COUNT = (1 << 21) + MAX_READ_COUNT;
+
+    /** A larger batch is at most {@link #MAX_EXPANSION} times its encoding, so a short one cannot take much memory. */
+    private static final int MAX_UNPADDED_BYTES = 1 << 20;
+
+    private static final int MAX_EXPANSION = 32;
+    private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
     private static final int ID_SUFFIX_BITS = 23;
     private static final int SEQUENCE_BITS = 9;
     private static final Codec<String> STRING_CODEC = Codecs.get(String.class);
@@ -46,7 +59,22 @@ public final class QueryReads {
         writeDictionary(output, reads, QueryRead::principal, STRING_CODEC);
         writeDictionary(output, reads, QueryRead::key, STRING_CODEC);
         writeDictionary(output, reads, QueryRead::ops, OPS_CODEC);
-        return Zstd.compress(output.toByteArray(), COMPRESSION_LEVEL);
+        byte[] frame = Zstd.compress(output.toByteArray(), COMPRESSION_LEVEL);
+        return output.size() <= getMaxDecodedBytes(frame) ? frame : padFrame(frame, output.size() / MAX_EXPANSION);
+    }
+
+    /** Appends a frame that zstd skips. */
+    private static byte[] padFrame(byte[] frame, int paddingBytes) {
+        return ByteBuffer.allocate(frame.length + 2 * Integer.BYTES + paddingBytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(frame)
+                .putInt(SKIPPABLE_FRAME_MAGIC)
+                .putInt(paddingBytes)
+                .array();
+    }
+
+    private static long getMaxDecodedBytes(byte[] frame) {
+        return Math.clamp((long) frame.length * MAX_EXPANSION, MAX_UNPADDED_BYTES, MAX_DECODED_BYTES);
     }
 
     /** Throws {@link MalformedDataException} if {@code compressedReads} is not a result of {@link #encode}. */
@@ -57,6 +85,10 @@ public final class QueryReads {
             throw new MalformedDataException("query batch has format version " + version);
         }
         int count = input.readLength();
+        if (count > MAX_READ_COUNT) {
+            throw new MalformedDataException("query batch has " + count + " reads; the limit is " + MAX_READ_COUNT);
+        }
+        input.limitElements(MAX_OP_COUNT);
         long[] ids = readDifferences(input, count);
         for (int index = 0; index < count; index++) {
             ids[index] = ids[index] << ID_SUFFIX_BITS | input.readUnsigned() << SEQUENCE_BITS;
@@ -85,8 +117,9 @@ public final class QueryReads {
     private static byte[] decompress(byte[] frame) {
         try {
             long size = Zstd.getFrameContentSize(frame);
-            if (size <= 0 || size > MAX_DECODED_BYTES) {
-                throw new MalformedDataException("query batch has content size " + size);
+            if (size <= 0 || size > getMaxDecodedBytes(frame)) {
+                throw new MalformedDataException(
+                        "query batch has content size " + size + ", expected 1.." + getMaxDecodedBytes(frame));
             }
             return Zstd.decompress(frame, (int) size);
         } catch (ZstdException | IndexOutOfBoundsException error) {

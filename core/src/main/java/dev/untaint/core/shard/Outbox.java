@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
@@ -172,6 +173,11 @@ final class Outbox {
                     .values()
                     .forEach(entry -> entry.redeliveryMillis = Math.min(entry.redeliveryMillis, retryMillis));
         }
+    }
+
+    int findReceiver(long childId) {
+        Entry entry = entries.get(childId);
+        return entry == null ? MessagePolicy.NO_RESPONDER : entry.route.nodeId;
     }
 
     void onChildEnded(CallMessage.ChildEnded ended) {

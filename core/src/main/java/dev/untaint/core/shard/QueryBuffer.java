@@ -42,7 +42,7 @@ final class QueryBuffer {
             flushMillis = context.getMonotonicMillis() + FLUSH_MILLIS;
         }
         reads.add(read);
-        opCount += read.ops().size();
+        opCount += Math.max(1, read.ops().size());
         if (opCount >= BATCH_OPS) {
             flush();
         }

@@ -9,6 +9,7 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.store.Store;
 import java.util.List;
@@ -86,10 +87,21 @@ public final class Shard {
                 session.onCallMessage(senderNodeId, call);
             } else if (message instanceof InspectionMessage.Inspect question) {
                 session.inspector.onInspect(senderNodeId, question);
-            } else if (message instanceof StreamMessage.FromGroup fromGroup && phase != Phase.STOPPED) {
+            } else if (message instanceof StreamMessage.FromGroup fromGroup
+                    && NodeIds.isLogNode(senderNodeId)
+                    && phase != Phase.STOPPED) {
                 onGroupMessage(senderNodeId, fromGroup);
             }
         });
+    }
+
+    /** See {@link MessagePolicy.Responders}. */
+    public int findResponder(MessagePolicy.Awaited kind, long id) {
+        if (kind == MessagePolicy.Awaited.CHILD_REQUEST) {
+            return session.outbox.findReceiver(id);
+        }
+        PendingReplies.Entry entry = session.pendingReplies.find(id);
+        return entry == null ? MessagePolicy.NO_RESPONDER : entry.nodeId;
     }
 
     /** Reports that messages to or from {@code nodeId} may have been lost. */

@@ -1,6 +1,6 @@
 package dev.untaint.examples.script;
 
-import static dev.untaint.api.HandlerOption.PUBLIC;
+import static dev.untaint.api.HandlerOption.PUBLIC_IN_DEVELOPMENT;
 
 import dev.untaint.api.Application;
 import dev.untaint.api.CommandRef;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The services {@code s0}, {@code s1}, ..., each with the public handlers {@code command} and {@code query}. Both take
+ * The services {@code s0}, {@code s1}, ..., each with the handlers {@code command} and {@code query}. Both take
  * {@code {"ops": [...]}} and return {@code {"results": [...]}}, with one result per executed operation.
  */
 public final class ScriptApplication implements Application {
@@ -53,11 +53,11 @@ public final class ScriptApplication implements Application {
                 .command(
                         getCommand(name),
                         (context, script) -> ScriptInterpreter.runCommand(context, parser.parseCommand(script)),
-                        PUBLIC)
+                        PUBLIC_IN_DEVELOPMENT)
                 .query(
                         getQuery(name),
                         (context, script) -> ScriptInterpreter.runQuery(context, parser.parseQuery(script)),
-                        PUBLIC)
+                        PUBLIC_IN_DEVELOPMENT)
                 .effect(EMAIL, endpoint.createHandler(EMAIL))
                 .effect(RESERVATION, endpoint.createHandler(RESERVATION), endpoint.createCompensator(RESERVATION))
                 .build();

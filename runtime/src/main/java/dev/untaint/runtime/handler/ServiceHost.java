@@ -30,7 +30,13 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerInvoker invoker = new HandlerInvoker();
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
 
-    public ServiceHost(Service service, NodeEventLoop loop, HandlerScheduler scheduler, ContextTickets tickets) {
+    /** With {@code development}, clients may also call the handlers that are public only in development. */
+    public ServiceHost(
+            Service service,
+            NodeEventLoop loop,
+            HandlerScheduler scheduler,
+            ContextTickets tickets,
+            boolean development) {
         this.tickets = tickets;
         this.service = service;
         this.loop = loop;
@@ -38,7 +44,8 @@ public final class ServiceHost implements ServiceCode {
         this.effects = new EffectRunner(service, loop);
         service.handlers().forEach((name, definition) -> {
             JsonCodec.prepare(definition.ref().inputType());
-            boolean exposed = definition.options().contains(HandlerOption.PUBLIC);
+            boolean exposed = definition.options().contains(HandlerOption.PUBLIC)
+                    || (development && definition.options().contains(HandlerOption.PUBLIC_IN_DEVELOPMENT));
             boolean resubmittable = definition.options().contains(HandlerOption.RESUBMITTABLE);
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));

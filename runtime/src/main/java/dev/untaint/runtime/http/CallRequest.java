@@ -19,7 +19,7 @@ public record CallRequest(String service, String key, String handler, String pri
     static final String PATH_TEMPLATE = PATH_PREFIX + "{service}/{key}/{handler}";
     static final int MAX_PRINCIPAL_BYTES = 1_024;
 
-    private static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
+    static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
     private static final int TRACEPARENT_LENGTH = 55;
     private static final int TRACE_ID_START = 3;

@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP/1.1 server on a node's event loop, with keep-alive, pipelining and the bounds of {@link HttpLimits}.
@@ -25,17 +27,24 @@ public final class HttpServer implements AutoCloseable {
     private final NodeEventLoop loop;
     private final HttpLimits limits;
     private final RequestHandler handler;
+    private final @Nullable SSLContext tls;
     private final Set<HttpConnection> connections = new HashSet<>();
     private final Channel listener;
     private final Future<?> ticker;
     private long reservedBodyBytes;
 
     /**
-     * Starts to listen.
+     * Starts to listen, with plain HTTP if {@code tls} is null.
      *
      * @throws UncheckedIOException if {@code address} cannot be bound
      */
-    public HttpServer(NodeEventLoop loop, InetSocketAddress address, HttpLimits limits, RequestHandler handler) {
+    public HttpServer(
+            NodeEventLoop loop,
+            InetSocketAddress address,
+            HttpLimits limits,
+            RequestHandler handler,
+            @Nullable SSLContext tls) {
+        this.tls = tls;
         this.loop = loop;
         this.limits = limits;
         this.handler = handler;
@@ -84,6 +93,10 @@ public final class HttpServer implements AutoCloseable {
     private void accept(Channel channel) {
         channel.pipeline().addLast(new HttpResponseEncoder());
         if (connections.size() >= limits.maxConnections()) {
+            if (tls != null) {
+                channel.close(); // A response would cost a handshake.
+                return;
+            }
             String message = "the shard has reached its limit of " + limits.maxConnections() + " connections";
             loop.execute(() -> channel.writeAndFlush(Responses.createError(ErrorCode.OVERLOADED, message))
                     .addListener(ChannelFutureListener.CLOSE));
@@ -95,6 +108,10 @@ public final class HttpServer implements AutoCloseable {
         HttpConnection connection = new HttpConnection(this, channel);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> connections.remove(connection));
-        channel.pipeline().addLast(new HttpRequestDecoder(config), connection);
+        channel.pipeline().addLast(new HttpRequestDecoder(config));
+        if (tls != null) {
+            ClientCertificateHandler.addTls(channel.pipeline(), tls);
+        }
+        channel.pipeline().addLast(connection);
     }
 }

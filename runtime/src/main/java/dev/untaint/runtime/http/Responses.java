@@ -36,10 +36,17 @@ final class Responses {
     }
 
     static FullHttpResponse createError(ErrorCode code, String message) {
-        StringBuilder json =
-                new StringBuilder("{\"error\":\"").append(code.wireName()).append("\",\"message\":\"");
+        return createError(HttpResponseStatus.valueOf(code.httpStatus()), code.wireName(), message);
+    }
+
+    static FullHttpResponse createUnauthorized(String message) {
+        return createError(HttpResponseStatus.UNAUTHORIZED, "unauthorized", message);
+    }
+
+    private static FullHttpResponse createError(HttpResponseStatus status, String code, String message) {
+        StringBuilder json = new StringBuilder("{\"error\":\"").append(code).append("\",\"message\":\"");
         JsonStringEncoder.getInstance().quoteAsString(message, json);
         byte[] body = json.append("\"}").toString().getBytes(StandardCharsets.UTF_8);
-        return createJson(HttpResponseStatus.valueOf(code.httpStatus()), body);
+        return createJson(status, body);
     }
 }

@@ -235,7 +235,7 @@ class ServiceHostTest {
 
     /** No handler here calls over HTTP, so the tickets need no network. */
     private ServiceHost createHost(Service service) {
-        return new ServiceHost(service, loop, scheduler, new ContextTickets(0, loop, null, _ -> null));
+        return new ServiceHost(service, loop, scheduler, new ContextTickets(0, loop, null, _ -> null), false);
     }
 
     private Execution createExecution(String input, CommandHandler<Sale, Object> handler) {

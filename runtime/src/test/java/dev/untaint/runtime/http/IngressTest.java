@@ -209,7 +209,7 @@ class IngressTest implements IngressBackend {
 
     private HttpServer startServer(HttpLimits limits) {
         return new HttpServer(
-                loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, new Ingress(this));
+                loop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), limits, new Ingress(this), null);
     }
 
     private Socket connect() throws IOException {

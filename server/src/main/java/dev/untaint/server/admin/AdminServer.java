@@ -42,6 +42,7 @@ public final class AdminServer implements AutoCloseable {
             config.concurrency.useVirtualThreads = true;
             config.http.maxRequestSize = MAX_BODY_BYTES;
             config.http.compressionStrategy = CompressionStrategy.NONE;
+            AdminTls.configureServer(config, cluster.get(), replicas.getNodeName());
             registerRoutes(config.routes, cluster);
         });
     }

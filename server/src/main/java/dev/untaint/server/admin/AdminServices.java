@@ -19,7 +19,7 @@ record AdminServices(
         implements AutoCloseable {
     static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
-        LeaderClient leaders = new LeaderClient(cluster);
+        LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
         Routing routing = new Routing(replicas.getContext(), leaders);
         GroupCalls groups = new GroupCalls(routing, leaders);
         return new AdminServices(

@@ -37,16 +37,18 @@ final class LeaderClient implements AutoCloseable {
 
     private static final String FORWARDED_HEADER = "Untaint-Forwarded";
 
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(SHORT_TIMEOUT)
-            .executor(Executors.newVirtualThreadPerTaskExecutor())
-            .build();
+    private final HttpClient http;
     private final Supplier<ClusterFile> cluster;
     private final String rootAuthorization;
     private final Map<Integer, Integer> leaderReplicas = new ConcurrentHashMap<>();
 
-    LeaderClient(Supplier<ClusterFile> cluster) {
+    LeaderClient(Supplier<ClusterFile> cluster, String nodeName) {
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(SHORT_TIMEOUT)
+                .executor(Executors.newVirtualThreadPerTaskExecutor());
+        AdminTls.createContext(cluster.get(), nodeName).ifPresent(builder::sslContext);
+        http = builder.build();
         this.cluster = cluster;
         rootAuthorization = AccessControl.SCHEME + cluster.get().readAdminToken();
     }

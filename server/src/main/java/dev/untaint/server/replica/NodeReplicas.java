@@ -2,6 +2,8 @@ package dev.untaint.server.replica;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.tls.Authority;
+import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LogNodeContext;
@@ -13,6 +15,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.replication.PeerTls;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaOptions;
 import dev.untaint.replication.StateMachineFactory;
@@ -122,7 +125,19 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 getPeers(port),
                 preferredLeader,
                 checkpointBytes);
-        replicas.add(new Replica(name, RaftReplica.start(options, host.getLoop(), factory), port));
+        replicas.add(
+                new Replica(name, RaftReplica.start(options.withTls(createPeerTls()), host.getLoop(), factory), port));
+    }
+
+    private @Nullable PeerTls createPeerTls() {
+        return ClusterTls.find(clusterFile)
+                .map(tls -> new PeerTls(
+                        tls.createNodeContext(config.name(), Authority.LOG),
+                        ClusterTls.PROTOCOL,
+                        clusterFile.getLogNodes(config.group()).stream()
+                                .map(peer -> ClusterTls.getSubject(peer.name()))
+                                .toList()))
+                .orElse(null);
     }
 
     private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {

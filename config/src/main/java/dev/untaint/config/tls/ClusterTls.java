@@ -1,0 +1,142 @@
+package dev.untaint.config.tls;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.InvalidConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS files of a cluster, and the contexts for each kind of connection. Immutable. The files are read when a context
+ * is created, and a missing or invalid one throws {@link InvalidConfigException}.
+ *
+ * <p>A certificate's subject is the name of its node or gateway. Nodes identify each other by that, and HTTPS clients
+ * by the host.
+ */
+public final class ClusterTls {
+    /** The only version that a node accepts. It has no renegotiation, so a connection keeps its identity. */
+    public static final String PROTOCOL = "TLSv1.3";
+
+    private static final char[] NO_PASSWORD = {};
+
+    private final Path directory;
+    private final List<String> gateways;
+
+    private ClusterTls(ClusterFile cluster) {
+        directory = cluster.adminTokenFile().resolveSibling(cluster.settings().tlsDirectory());
+        gateways = cluster.settings().trustedGateways();
+    }
+
+    /** Returns empty unless the cluster has the setting {@code tls_enabled}. */
+    public static Optional<ClusterTls> find(ClusterFile cluster) {
+        return cluster.settings().tlsEnabled() ? Optional.of(new ClusterTls(cluster)) : Optional.empty();
+    }
+
+    /** Returns the subject in the certificate of the node or gateway {@code name}. */
+    public static X500Principal getSubject(String name) {
+        return new X500Principal("CN=" + name);
+    }
+
+    /** Returns an engine for one connection. The caller decides whether a server asks for a certificate. */
+    public static SSLEngine createEngine(SSLContext context, boolean isClient) {
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(isClient);
+        engine.setEnabledProtocols(new String[] {PROTOCOL});
+        return engine;
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public Path getCertificateFile(Authority authority) {
+        return directory.resolve(authority.getName() + ".crt");
+    }
+
+    /** Returns the file that only the machine that issues certificates needs. */
+    public Path getAuthorityFile(Authority authority) {
+        return directory.resolve("authorities").resolve(authority.getName() + ".pem");
+    }
+
+    public Path getNodeFile(String nodeName) {
+        return directory.resolve("nodes").resolve(nodeName + ".pem");
+    }
+
+    public Path getGatewayFile(String gatewayName) {
+        return directory.resolve("gateways").resolve(gatewayName + ".pem");
+    }
+
+    /** Returns a context that presents the certificate of {@code nodeName}, and accepts those of {@code trusted}. */
+    public SSLContext createNodeContext(String nodeName, Authority... trusted) {
+        return createContext(readCredential(getNodeFile(nodeName), nodeName), trusted);
+    }
+
+    /** Returns a context that accepts only log nodes as servers. The client authenticates with a token. */
+    public SSLContext createAdminClientContext() {
+        return createContext(null, Authority.LOG);
+    }
+
+    /** Returns a context for calling services, as the first trusted gateway whose key is on this machine, if any. */
+    public SSLContext createIngressClientContext() {
+        Credential gateway = gateways.stream()
+                .filter(name -> Files.exists(getGatewayFile(name)))
+                .findFirst()
+                .map(name -> readCredential(getGatewayFile(name), name))
+                .orElse(null);
+        return createContext(gateway, Authority.SERVICE);
+    }
+
+    /** Returns a context that presents {@code credential}, if any, and accepts the certificates of {@code trusted}. */
+    public SSLContext createContext(@Nullable Credential credential, Authority... trusted) {
+        try {
+            KeyStore keys = createEmptyStore();
+            if (credential != null) {
+                keys.setKeyEntry("own", credential.key(), NO_PASSWORD, new Certificate[] {credential.certificate()});
+            }
+            KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keyManagers.init(keys, NO_PASSWORD);
+            KeyStore anchors = createEmptyStore();
+            for (Authority authority : trusted) {
+                anchors.setCertificateEntry(
+                        authority.getName(), Credential.readCertificate(getCertificateFile(authority)));
+            }
+            TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+            trustManagers.init(anchors);
+            SSLContext context = SSLContext.getInstance(PROTOCOL);
+            context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException e) {
+            throw new InvalidConfigException("cannot use the certificates in " + directory + ": " + e, e);
+        }
+    }
+
+    /** The store stays in memory. PKCS12 would derive an encryption key for it, which delays start-up. */
+    private static KeyStore createEmptyStore() throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        return store;
+    }
+
+    private static Credential readCredential(Path file, String name) {
+        Credential credential = Credential.read(file);
+        X500Principal subject = credential.certificate().getSubjectX500Principal();
+        require(subject.equals(getSubject(name)), "%s has the subject %s, expected CN=%s", file, subject, name);
+        Instant expiry = credential.certificate().getNotAfter().toInstant();
+        require(expiry.isAfter(Instant.now()), "%s expired at %s; 'untaint tls create' renews it", file, expiry);
+        return credential;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.untaint.config.tls;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import dev.untaint.config.InvalidConfigException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A private key with its certificate. Both are in one PEM file, so that a renewal replaces them atomically. */
+public record Credential(PrivateKey key, X509Certificate certificate) {
+    /** Throws {@link InvalidConfigException} if {@code file} is missing, invalid or readable by every user. */
+    public static Credential read(Path file) {
+        X509Certificate certificate = readCertificate(file);
+        try {
+            require(
+                    !Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ),
+                    "%s holds a private key and is readable by every user; set its mode to 600",
+                    file);
+            PrivateKey key = KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(readBlock(file, "PRIVATE KEY")));
+            return new Credential(key, certificate);
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidConfigException("cannot read the private key in " + file + ": " + e, e);
+        }
+    }
+
+    public static X509Certificate readCertificate(Path file) {
+        try {
+            return (X509Certificate) CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(readBlock(file, "CERTIFICATE")));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidConfigException(
+                    "cannot read the certificate in %s (%s); 'untaint tls create' writes it"
+                            .formatted(file, e.getClass().getSimpleName()),
+                    e);
+        }
+    }
+
+    private static byte[] readBlock(Path file, String label) throws IOException {
+        Matcher block = Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END")
+                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+        require(block.find(), "%s has no PEM block with the label %s", file, label);
+        return Base64.getMimeDecoder().decode(block.group(1));
+    }
+
+    @Override
+    public String toString() {
+        return certificate.getSubjectX500Principal().getName();
+    }
+}

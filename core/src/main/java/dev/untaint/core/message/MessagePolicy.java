@@ -1,0 +1,89 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.record.Ids;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which messages a node accepts from an authenticated sender. Log nodes are trusted. A shard is trusted only
+ * for its own service, and may send nothing that is not listed here. It runs on the receiver's owner thread.
+ *
+ * <p>A {@link StreamMessage.FromShard} needs no further rule, because it names no stream: the receiver uses the
+ * sender's.
+ */
+public final class MessagePolicy {
+    /** The receiver waits for no answer with that id, so it ignores one. */
+    public static final int NO_RESPONDER = -1;
+
+    /** What a shard waits for. */
+    public enum Awaited {
+        CALL,
+        CHILD_REQUEST
+    }
+
+    /** Finds the shard to which the receiver sent a call or a child request. */
+    @FunctionalInterface
+    public interface Responders {
+        /** Returns its id, or {@link #NO_RESPONDER}. */
+        int findResponder(Awaited kind, long id);
+    }
+
+    private final int nodeId;
+    private final IntFunction<@Nullable String> services;
+    private final Responders responders;
+
+    /** {@code services} returns the service of a shard id, or null if there is no such shard. */
+    public MessagePolicy(int nodeId, IntFunction<@Nullable String> services, Responders responders) {
+        this.nodeId = nodeId;
+        this.services = services;
+        this.responders = responders;
+    }
+
+    public boolean isPermitted(int senderNodeId, Message message) {
+        if (NodeIds.isLogNode(senderNodeId)) {
+            return !(message instanceof CallMessage || message instanceof StreamMessage.FromShard);
+        }
+        if (NodeIds.isLogNode(nodeId)) {
+            return message instanceof StreamMessage.FromShard || message instanceof InspectionMessage.Inspected;
+        }
+        if (message instanceof ContextMessage) {
+            return true; // Its random ticket is the permission.
+        }
+        return message instanceof CallMessage call && isCallPermitted(senderNodeId, call);
+    }
+
+    private boolean isCallPermitted(int senderId, CallMessage message) {
+        return switch (message) {
+            case CallMessage.Invoke _ -> true;
+            // These carry a client's principal, or name another node as the sender.
+            case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
+                isSameService(senderId, nodeId);
+            // The watermark applies to the shard in the child's id. After a split, its sibling delivers.
+            case CallMessage.Deliver delivery ->
+                isSameService(senderId, Ids.getShardId(delivery.request().id()));
+            case CallMessage.Reply reply -> mayAnswer(senderId, Awaited.CALL, reply.callId());
+            case CallMessage.ForwardReply reply ->
+                isSameService(senderId, nodeId) && mayAnswer(senderId, Awaited.CALL, reply.callId());
+            case CallMessage.KeepAlive(long callId) -> mayAnswer(senderId, Awaited.CALL, callId);
+            case CallMessage.Confirm confirm ->
+                Arrays.stream(confirm.callIds()).allMatch(callId -> mayAnswer(senderId, Awaited.CALL, callId));
+            case CallMessage.ChildEnded ended -> mayAnswer(senderId, Awaited.CHILD_REQUEST, ended.childId());
+        };
+    }
+
+    /** Any shard of the responder's service may answer, because a key's former owner redirects. */
+    private boolean mayAnswer(int senderId, Awaited kind, long id) {
+        int responderId = responders.findResponder(kind, id);
+        return responderId == NO_RESPONDER || isSameService(senderId, responderId);
+    }
+
+    private boolean isSameService(int senderId, int shardId) {
+        if (senderId == shardId) {
+            return true;
+        }
+        String service = services.apply(senderId);
+        return service != null && service.equals(services.apply(shardId));
+    }
+}

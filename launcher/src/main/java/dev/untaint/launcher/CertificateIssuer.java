@@ -1,0 +1,225 @@
+package dev.untaint.launcher;
+
+import static dev.untaint.config.InvalidConfigException.require;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.tls.Authority;
+import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.config.tls.Credential;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.SignatureException;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a cluster's certificate authorities, and the certificates of its nodes and gateways, with P-256 keys. Each
+ * file is replaced atomically and an authority never is, so a run can be repeated, also after a crash. Not thread-safe.
+ */
+public final class CertificateIssuer {
+    private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3_650);
+    private static final Duration LIFETIME = Duration.ofDays(365);
+    private static final Duration RENEWAL_PERIOD = Duration.ofDays(60);
+
+    /** Certificates are valid from this long before they are issued, for hosts whose clock is behind. */
+    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+    private static final int SERIAL_BITS = 127;
+
+    private final SecureRandom random = new SecureRandom();
+    private final List<Path> writtenFiles = new ArrayList<>();
+    private final ClusterTls tls;
+    private final Instant now;
+
+    private CertificateIssuer(ClusterTls tls, Instant now) {
+        this.tls = tls;
+        this.now = now;
+    }
+
+    /**
+     * Writes each certificate that is missing, names other hosts than the cluster file, or expires within 60 days of
+     * {@code now}. Returns the files that it wrote.
+     */
+    public static List<Path> issueCertificates(ClusterFile cluster, Instant now) {
+        ClusterTls tls = ClusterTls.find(cluster)
+                .orElseThrow(() -> new InvalidConfigException("the cluster file must have the setting tls_enabled"));
+        CertificateIssuer issuer = new CertificateIssuer(tls, now);
+        try {
+            for (Authority authority : Authority.values()) {
+                issuer.createAuthority(authority);
+            }
+            for (NodeConfig node : cluster.nodes()) {
+                Authority authority = node instanceof LogNodeConfig ? Authority.LOG : Authority.SERVICE;
+                issuer.issueCertificate(authority, node.name(), createHostNames(node), tls.getNodeFile(node.name()));
+            }
+            for (String gateway : cluster.settings().trustedGateways()) {
+                issuer.issueCertificate(Authority.GATEWAY, gateway, null, tls.getGatewayFile(gateway));
+            }
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new LaunchException("cannot write the certificates in " + tls.getDirectory(), e);
+        }
+        return List.copyOf(issuer.writtenFiles);
+    }
+
+    private void createAuthority(Authority authority)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        if (Files.exists(tls.getCertificateFile(authority))) {
+            return;
+        }
+        Path file = tls.getAuthorityFile(authority);
+        if (!Files.exists(file)) {
+            KeyPair keys = generateKeys();
+            X500Principal subject = ClusterTls.getSubject("untaint-" + authority.getName());
+            X509v3CertificateBuilder builder = startCertificate(subject, subject, keys, AUTHORITY_LIFETIME)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            writeCredential(file, keys, signCertificate(builder, keys.getPrivate()));
+        }
+        writePem(tls.getCertificateFile(authority), "rw-r--r--", Credential.readCertificate(file));
+    }
+
+    /** {@code hosts} is null for a gateway, which is only a client. */
+    private void issueCertificate(Authority authority, String name, @Nullable GeneralNames hosts, Path file)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        if (Files.exists(file) && isCurrent(Credential.readCertificate(file), authority, hosts)) {
+            return;
+        }
+        Path authorityFile = tls.getAuthorityFile(authority);
+        require(Files.exists(authorityFile), "the certificate of %s needs the missing key %s", name, authorityFile);
+        Credential issuer = Credential.read(authorityFile);
+        KeyPair keys = generateKeys();
+        KeyPurposeId[] purposes = hosts == null
+                ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
+                : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
+        X509v3CertificateBuilder builder = startCertificate(
+                        issuer.certificate().getSubjectX500Principal(), ClusterTls.getSubject(name), keys, LIFETIME)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils()
+                                .createAuthorityKeyIdentifier(
+                                        issuer.certificate().getPublicKey()));
+        if (hosts != null) {
+            builder.addExtension(Extension.subjectAlternativeName, false, hosts);
+        }
+        writeCredential(file, keys, signCertificate(builder, issuer.key()));
+    }
+
+    private boolean isCurrent(X509Certificate certificate, Authority authority, @Nullable GeneralNames hosts)
+            throws GeneralSecurityException {
+        try {
+            certificate.verify(Credential.readCertificate(tls.getCertificateFile(authority))
+                    .getPublicKey());
+        } catch (SignatureException _) {
+            return false;
+        }
+        GeneralNames certifiedHosts = GeneralNames.fromExtensions(
+                new JcaX509CertificateHolder(certificate).getExtensions(), Extension.subjectAlternativeName);
+        return Objects.equals(hosts, certifiedHosts)
+                && certificate.getNotAfter().toInstant().isAfter(now.plus(RENEWAL_PERIOD));
+    }
+
+    private static GeneralNames createHostNames(NodeConfig node) {
+        return new GeneralNames(Stream.of(node.host(), node.getBaseUrl().getHost())
+                .map(host -> host.replaceAll("[\\[\\]]", ""))
+                .distinct()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new));
+    }
+
+    private X509v3CertificateBuilder startCertificate(
+            X500Principal issuer, X500Principal subject, KeyPair keys, Duration lifetime)
+            throws IOException, GeneralSecurityException {
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(SERIAL_BITS, random),
+                        Date.from(now.minus(CLOCK_SKEW)),
+                        Date.from(now.plus(lifetime)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey issuerKey)
+            throws GeneralSecurityException, OperatorCreationException {
+        return new JcaX509CertificateConverter()
+                .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey)));
+    }
+
+    private void writeCredential(Path file, KeyPair keys, X509Certificate certificate) throws IOException {
+        Files.createDirectories(tls.getDirectory());
+        Files.createDirectories(
+                file.getParent(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        writePem(file, "rw-------", certificate, new JcaPKCS8Generator(keys.getPrivate(), null));
+    }
+
+    private void writePem(Path file, String mode, Object... blocks) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            for (Object block : blocks) {
+                writer.writeObject(block);
+            }
+        }
+        Path temporary = Files.createTempFile(
+                file.getParent(),
+                null,
+                null,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+        Files.writeString(temporary, text.toString(), StandardOpenOption.SYNC);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        writtenFiles.add(file);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.untaint.transport;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.tls.Authority;
+import dev.untaint.config.tls.ClusterTls;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.security.Principal;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** Mutual TLS for the connections of a {@link Transport}. Thread-safe. */
+final class TransportSecurity {
+    private final SSLContext context;
+
+    private TransportSecurity(SSLContext context) {
+        this.context = context;
+    }
+
+    /** Returns null for a cluster without TLS. */
+    static @Nullable TransportSecurity create(ClusterFile cluster, int nodeId) {
+        return ClusterTls.find(cluster)
+                .map(tls -> tls.createNodeContext(cluster.getNode(nodeId).name(), Authority.LOG, Authority.SERVICE))
+                .map(TransportSecurity::new)
+                .orElse(null);
+    }
+
+    void addHandler(Channel channel, boolean isOutbound) {
+        SSLEngine engine = ClusterTls.createEngine(context, isOutbound);
+        engine.setNeedClientAuth(true);
+        channel.pipeline().addLast(new SslHandler(engine));
+    }
+
+    /** Throws unless the certificate of the peer on {@code channel} is that of {@code node}. */
+    void verifyIdentity(Channel channel, NodeConfig node) {
+        try {
+            Principal subject = channel.pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerPrincipal();
+            if (!subject.equals(ClusterTls.getSubject(node.name()))) {
+                throw new ProtocolViolationException(
+                        "the handshake names node " + node.name() + ", but the certificate has the subject " + subject);
+            }
+        } catch (SSLPeerUnverifiedException _) {
+            throw new ProtocolViolationException("the peer that names node " + node.name() + " has no certificate");
+        }
+    }
+}
