@@ -10,6 +10,10 @@
   <description>A log node: log group, coordinator, admin API and console.</description>
   <dependencies>
     <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-metrics</artifactId>
     </dependency>

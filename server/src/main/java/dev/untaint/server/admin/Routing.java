@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.untaint.core.cluster.LogNodeContext;
 import io.javalin.http.Context;
@@ -71,8 +72,11 @@ final class Routing {
                     boolean compressed = setListType(context);
                     context.res().flushBuffer();
                     OutputStream out = context.res().getOutputStream();
-                    try (JsonGenerator json =
-                            Json.MAPPER.createGenerator(compressed ? new ZstdOutputStream(out, ZSTD_LEVEL) : out)) {
+                    // The response stays open, so that a failure can still abort it.
+                    try (OutputStream body = compressed
+                                    ? new ZstdOutputStream(CloseShieldOutputStream.wrap(out), ZSTD_LEVEL)
+                                    : CloseShieldOutputStream.wrap(out);
+                            JsonGenerator json = Json.MAPPER.createGenerator(body)) {
                         writer.write(json);
                     }
                 },
