@@ -17,6 +17,7 @@
     <module>runtime</module>
     <module>replication</module>
     <module>history</module>
+    <module>console</module>
     <module>server</module>
     <module>testkit</module>
     <module>oracle</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>dev.untaint</groupId>
         <artifactId>untaint-history</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -30,6 +30,10 @@
       <artifactId>untaint-history</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-console</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
     </dependency>

@@ -43,6 +43,7 @@ public final class AdminServer implements AutoCloseable {
             config.http.maxRequestSize = MAX_BODY_BYTES;
             config.http.compressionStrategy = CompressionStrategy.NONE;
             AdminTls.configureServer(config, cluster.get(), replicas.getNodeName());
+            ConsoleFiles.register(config);
             registerRoutes(config.routes, cluster);
         });
     }

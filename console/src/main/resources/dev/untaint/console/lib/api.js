@@ -1,0 +1,86 @@
+// The client of the admin API. Paths are relative to /v1.
+
+import { waitMillis } from "./delay.js";
+import { parseJson } from "./json.js";
+import { appendQuery } from "./location.js";
+import { endSession, getToken } from "./session.js";
+
+const RESPONSE_TIMEOUT_MILLIS = 60_000;
+const NOT_READY_POLL_MILLIS = 300;
+
+export class ApiError extends Error {
+  /** @param {number} status the HTTP status, or 0 without a response @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+
+  get isTransient() {
+    return this.status === 0 || this.status === 503;
+  }
+}
+
+/**
+ * Returns a successful response, whose body is still unread. A refusal of the session's token ends the session.
+ * @param {string} target
+ * @param {{method?: string, body?: object, signal?: AbortSignal, token?: string}} [options]
+ */
+export async function sendRequest(target, { method = "GET", body, signal, token } = {}) {
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), RESPONSE_TIMEOUT_MILLIS);
+  const response = await fetch(`v1${target}`, {
+    method,
+    headers: { Authorization: `Bearer ${token ?? getToken()}`, "Content-Type": "application/json" },
+    body: body && JSON.stringify(body),
+    cache: "no-store",
+    signal: AbortSignal.any(signal ? [signal, timeout.signal] : [timeout.signal]),
+  })
+    .catch(() => {
+      const consequence = method === "GET" ? "" : " The action may have taken effect.";
+      throw new ApiError(0, `This log node does not respond; every other one serves the console too.${consequence}`);
+    })
+    .finally(() => clearTimeout(timer));
+  if (response.ok) return response;
+  if (response.status === 401 && token === undefined) endSession();
+  const error = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
+  throw new ApiError(response.status, error.message);
+}
+
+/**
+ * Returns the body, after polling for as long as the server reports that it is being computed.
+ * @param {string} path @param {Query} query @param {AbortSignal} signal
+ */
+export async function getJson(path, query, signal) {
+  for (;;) {
+    const response = await sendRequest(appendQuery(path, query), { signal });
+    const body = parseJson(await response.text());
+    if (response.status !== 202) return body;
+    await waitMillis(NOT_READY_POLL_MILLIS, signal);
+  }
+}
+
+/** @param {string} path @param {object} [body] */
+export async function postJson(path, body = {}) {
+  return parseJson(await (await sendRequest(path, { method: "POST", body })).text());
+}
+
+/**
+ * Returns the rows of a JSON Lines stream from startIndex up to endIndex, and closes the stream there.
+ * @param {string} path @param {Query} query @param {AbortSignal} signal
+ */
+export async function getJsonLines(path, query, signal, startIndex = 0, endIndex = Infinity) {
+  const response = await sendRequest(appendQuery(path, query), { signal });
+  const reader = (response.body ?? new Blob().stream()).pipeThrough(new TextDecoderStream()).getReader();
+  const rows = [];
+  let partialLine = "";
+  for (let index = 0; index < endIndex;) {
+    const chunk = await reader.read();
+    if (chunk.done) break;
+    const lines = (partialLine + chunk.value).split("\n");
+    partialLine = lines.pop() ?? "";
+    rows.push(...lines.slice(Math.max(0, startIndex - index), endIndex - index).map(parseJson));
+    index += lines.length;
+  }
+  await reader.cancel();
+  return rows;
+}

@@ -1,0 +1,15 @@
+// JSON whose integers have 64 bits.
+
+/** Parses JSON. An integer that a number cannot hold exactly becomes a bigint. @param {string} text */
+export function parseJson(text) {
+  return JSON.parse(text, reviveInteger);
+}
+
+/** @param {string} _name @param {unknown} value @param {{source?: string}} [context] */
+function reviveInteger(_name, value, context) {
+  if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
+  if (context?.source === undefined) {
+    throw new Error("This browser cannot read 64-bit integers exactly. Use a newer version.");
+  }
+  return /^-?\d+$/.test(context.source) ? BigInt(context.source) : value;
+}

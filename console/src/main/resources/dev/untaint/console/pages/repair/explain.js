@@ -1,0 +1,84 @@
+import { getJson } from "../../lib/api.js";
+import { createAsyncView } from "../../ui/async-view.js";
+import { createElement } from "../../ui/dom.js";
+import { createBadge, createCard, createEmptyState } from "../../ui/layout.js";
+import { createQueryView } from "../../ui/list.js";
+import { renderOperation } from "../../ui/operations.js";
+import {
+  createLink,
+  renderHandler,
+  renderKeyLink,
+  renderMuted,
+  renderPrincipalLink,
+  renderRequestLink,
+  renderTime,
+} from "../../ui/text.js";
+
+/** @type {Field[]} */
+const FIELDS = [
+  { name: "request_id", label: "Request id" },
+  { name: "service", label: "or Service" },
+  { name: "key", label: "Key" },
+  { name: "field", label: "Field" },
+];
+
+/** @param {Api.ChainLink} link */
+function renderCause({ reason, via }) {
+  if (reason === "marked") return renderMuted("was selected as malicious.");
+  if (reason === "sent") return renderMuted("was sent by the request below.");
+  if (via === null) return renderMuted("depended on the request below.");
+  return [
+    createElement(
+      "div",
+      {},
+      renderMuted(`read from ${via.service} `),
+      renderKeyLink(via),
+      renderMuted(" what the request below wrote:"),
+    ),
+    via.read && renderOperation(via.read),
+    via.write && renderOperation(via.write),
+  ];
+}
+
+/** @param {Api.ChainLink} link */
+function renderLink(link) {
+  const { request } = link;
+  const kind = link.reason === "marked" ? "marked" : "tainted";
+  const title = createElement(
+    "div",
+    { class: "toolbar" },
+    createBadge(kind),
+    createElement("b", {}, renderHandler(request)),
+    renderRequestLink(request.request_id),
+    createElement("span", {}, renderMuted("by "), renderPrincipalLink(request.principal)),
+    renderMuted(renderTime(request.time)),
+  );
+  return createElement("li", { class: kind }, title, renderCause(link));
+}
+
+/** @param {Api.Explanation} explanation @param {string} path */
+function renderChain({ chain, next_request_id: nextRequestId }, path) {
+  return [
+    createElement("ol", { class: "chain" }, chain.map(renderLink)),
+    nextRequestId !== null && createLink("Continue the chain", path, { request_id: nextRequestId }),
+  ];
+}
+
+/** @param {RepairContext} context */
+export function renderExplainTab(context) {
+  const path = `${context.path}/explain`;
+  const view = createQueryView(context, FIELDS, "Explain", ({ request_id: requestId, ...field }, signal) => {
+    if (!requestId && !Object.values(field).every(Boolean)) {
+      return createEmptyState(
+        "Enter a request id, or a service, key and field. The Requests and Changes tabs link here.",
+      );
+    }
+    const query = requestId ? { request_id: requestId.trim() } : field;
+    return createAsyncView(
+      signal,
+      () => getJson(path, query, signal),
+      (explanation) => renderChain(explanation, path),
+    );
+  });
+  return createCard("Why is it undone?", "The chain of reads and writes back to a marked request, newest first.", view);
+}

@@ -1,0 +1,54 @@
+import { createExportButton, createExportButtons } from "../../ui/export.js";
+import { createCard, createToolbar } from "../../ui/layout.js";
+import { createTable, createTextColumn } from "../../ui/table.js";
+
+const REPORTS = [
+  { name: "summary", title: "Summary", content: "Counts per service, handler and effect type, and the timeline." },
+  { name: "requests", title: "Requests", content: "Every marked and tainted request." },
+  {
+    name: "undone",
+    title: "Undone legitimate requests",
+    content: "The requests that were not marked, with handler, principal and input.",
+  },
+  { name: "changes", title: "Changes", content: "Every changed field, before and after." },
+  { name: "effects", title: "Effects", content: "Every effect, with its payload and status." },
+  { name: "violations", title: "Broken rules", content: "The keys that break a rule of their service." },
+  { name: "exposed", title: "Exposed queries", content: "The queries that were served a corrupted value." },
+  {
+    name: "worklist",
+    title: "Worklist",
+    content: "The effects that need a person, with their sign-offs.",
+    needsDone: true,
+  },
+  {
+    name: "timed-out",
+    title: "Timed-out commands",
+    content: "The commands that failed while the commit held them.",
+    needsDone: true,
+  },
+];
+
+/** @param {RepairContext} context */
+export function renderExportTab({ repair, path }) {
+  /** @type {Column<(typeof REPORTS)[0]>[]} */
+  const columns = [
+    createTextColumn("Report", "title"),
+    createTextColumn("Content", "content"),
+    {
+      title: "Download",
+      isNumeric: true,
+      render: ({ name }) =>
+        createToolbar(
+          name === "summary"
+            ? createExportButton("Export JSON", `${path}/summary`, {}, "json")
+            : createExportButtons(`${path}/${name}`),
+        ),
+    },
+  ];
+  const reports = REPORTS.filter((report) => repair.state === "done" || !report.needsDone);
+  return createCard(
+    "Export",
+    "Lists are complete, as CSV or JSON Lines. Their exports are recorded in the audit log.",
+    createTable(columns, reports, ""),
+  );
+}

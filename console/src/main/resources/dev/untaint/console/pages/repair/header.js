@@ -1,0 +1,63 @@
+// The status line of a repair, with its warnings and its next action.
+
+import { postJson } from "../../lib/api.js";
+import { openConfirmation } from "../../ui/dialog.js";
+import { createElement } from "../../ui/dom.js";
+import { createButton } from "../../ui/forms.js";
+import { createBadge, createNotice, createToolbar } from "../../ui/layout.js";
+import { createLink, formatCount, formatQuantity, renderPrincipalLink, renderText, renderTime } from "../../ui/text.js";
+
+/** @param {Api.Repair} repair @returns {Content} */
+export function describeSelector({ selector }) {
+  if (!selector) return null;
+  return [
+    selector.principal !== null && ["Principal ", renderPrincipalLink(selector.principal), ", "],
+    selector.request_id_count !== null && `${formatQuantity(selector.request_id_count, "request id")}, `,
+    selector.trace_id_count !== null && `${formatQuantity(selector.trace_id_count, "trace id")}, `,
+    selector.criteria !== null && [renderText(selector.criteria), ", "],
+    selector.from !== null && ["from ", renderTime(selector.from), " "],
+    ["until ", renderTime(selector.to)],
+  ];
+}
+
+/** @param {string} id */
+function confirmCancellation(id) {
+  openConfirmation({
+    title: `Cancel repair ${id}?`,
+    description: "The plan is discarded, and no data changes. Containments stay in force.",
+    confirmLabel: "Cancel the repair",
+    onConfirm: () => postJson(`/repairs/${id}/cancel`),
+  });
+}
+
+/** @param {Api.Repair} repair @param {boolean} isOperator @param {string} tabName */
+export function renderHeader(repair, isOperator, tabName) {
+  const { id, state, reason } = repair;
+  const isCancellable = repair.epoch === null && state !== "cancelled";
+  const actions = isOperator && [
+    isCancellable && createButton("Cancel repair", () => confirmCancellation(id)),
+    state === "planned" &&
+      tabName !== "apply" &&
+      createLink("Continue to apply", `/repairs/${id}/apply`, {}, "button primary"),
+  ];
+  const size =
+    state !== "cancelled" &&
+    createElement(
+      "span",
+      {},
+      `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} tainted${isCancellable ? " so far" : ""}`,
+    );
+  return [
+    createElement("div", { class: "status-line" }, createBadge(state), size, createToolbar(actions)),
+    createElement("p", { class: "muted" }, describeSelector(repair)),
+    reason &&
+      createNotice(
+        state === "planned" ? "danger" : "info",
+        state === "planned" ? "The apply stopped, and no data changed: " : "Cancelled: ",
+        renderText(reason),
+      ),
+    repair.blocked_on.length > 0 &&
+      createNotice("danger", `Waiting for ${repair.blocked_on.join(", ")}. The repair continues when they are back.`),
+    repair.warnings?.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
+  ];
+}

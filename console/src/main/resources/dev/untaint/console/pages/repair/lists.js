@@ -1,0 +1,122 @@
+// The tabs that each show one list of a repair's report.
+
+import { createBadge, createCard } from "../../ui/layout.js";
+import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
+import {
+  createTextColumn,
+  EFFECT_COLUMNS,
+  KEY_COLUMN,
+  PRINCIPAL_COLUMN,
+  REQUEST_COLUMNS,
+  SERVICE_COLUMN,
+  TIME_COLUMN,
+} from "../../ui/table.js";
+import { createLink, renderValue } from "../../ui/text.js";
+
+const SERVICE_FILTER = { name: "service", label: "Service" };
+const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible"];
+const FINAL_EFFECT_STATUSES = ["cancelled", "compensated", "irreversible", "unknown", "compensation_failed"];
+
+/** @template Row @param {string} path @param {(row: Row) => Query} getQuery @returns {Column<Row>} */
+function createExplainColumn(path, getQuery) {
+  return { title: "Cause", render: (row) => createLink("Explain", `${path}/explain`, getQuery(row), "label") };
+}
+
+/** @param {RepairContext} context */
+export function renderRequestsTab(context) {
+  /** @type {Column<Api.Member>[]} */
+  const columns = [
+    { title: "Kind", render: (row) => createBadge(row.marked ? "marked" : "tainted") },
+    ...REQUEST_COLUMNS,
+    createExplainColumn(context.path, (row) => ({ request_id: row.request_id })),
+  ];
+  const filters = [
+    SERVICE_FILTER,
+    { name: "handler", label: "Handler" },
+    { name: "marked", label: "Kind", options: { "": "any", true: "marked", false: "tainted" } },
+  ];
+  const list = createFilteredList(context, filters, {
+    path: `${context.path}/requests`,
+    columns,
+    emptyText: "No request.",
+  });
+  return createCard("Requests", "Marked requests were selected. Tainted ones depended on them. Both are undone.", list);
+}
+
+/** @param {RepairContext} context */
+export function renderChangesTab(context) {
+  /** @type {Column<Api.Change>[]} */
+  const columns = [
+    SERVICE_COLUMN,
+    KEY_COLUMN,
+    createTextColumn("Field", "field"),
+    { title: "Before the repair", render: (row) => renderValue(row.before) },
+    { title: "After the repair", render: (row) => renderValue(row.after) },
+    createExplainColumn(context.path, ({ service, key, field }) => ({ service, key, field })),
+  ];
+  const list = createFilteredList(context, [SERVICE_FILTER, { name: "key", label: "Key" }], {
+    path: `${context.path}/changes`,
+    columns,
+    emptyText: "No field changes.",
+  });
+  return createCard("Changes", "Every field whose value the repair changes.", list);
+}
+
+/** @param {RepairContext} context */
+export function renderEffectsTab(context) {
+  const isCommitted = context.repair.epoch !== null;
+  const statusFilter = createChoiceFilter(
+    "status",
+    "Status",
+    isCommitted ? FINAL_EFFECT_STATUSES : PLANNED_EFFECT_STATUSES,
+  );
+  const list = createFilteredList(context, [SERVICE_FILTER, { name: "type", label: "Type" }, statusFilter], {
+    path: `${context.path}/effects`,
+    columns: EFFECT_COLUMNS,
+    emptyText: "The requests emitted no effect.",
+  });
+  const description = isCommitted
+    ? "Irreversible, unknown and failed effects are on the worklist."
+    : "The repair cancels pending effects and compensates compensable ones. Irreversible ones go on the worklist.";
+  return createCard("Effects", description, list);
+}
+
+/** @param {RepairContext} context */
+export function renderViolationsTab(context) {
+  /** @type {Column<Api.Violation>[]} */
+  const columns = [
+    SERVICE_COLUMN,
+    KEY_COLUMN,
+    createTextColumn("Rule", "rule"),
+    {
+      title: "Values",
+      render: ({ service, key }) => createLink("Show changes", `${context.path}/changes`, { service, key }, "label"),
+    },
+  ];
+  const list = createFilteredList(context, [SERVICE_FILTER], {
+    path: `${context.path}/violations`,
+    columns,
+    emptyText: "No key breaks a rule.",
+  });
+  return createCard(
+    "Broken rules",
+    "Keys whose repaired values break a rule of their service, such as a negative balance.",
+    list,
+  );
+}
+
+/** @param {RepairContext} context */
+export function renderExposedTab(context) {
+  /** @type {Column<Api.Request>[]} */
+  const columns = [createTextColumn("Query", "request_id"), TIME_COLUMN, PRINCIPAL_COLUMN];
+  const list = createFilteredList(context, [{ name: "principal", label: "Principal" }], {
+    path: `${context.path}/exposed`,
+    columns,
+    emptyText: "No query was served a corrupted value.",
+  });
+  return createCard(
+    "Exposed queries",
+    "These callers saw a corrupted value. What they did with it outside the system is not tracked.",
+    list,
+  );
+}

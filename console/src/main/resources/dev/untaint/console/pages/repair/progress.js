@@ -1,0 +1,93 @@
+// The live progress of a repair that is being traced or applied.
+
+import { recordRepairState } from "../../charts/throughput.js";
+import { getJson } from "../../lib/api.js";
+import { formatDuration } from "../../lib/time.js";
+import { createAsyncView } from "../../ui/async-view.js";
+import { createElement } from "../../ui/dom.js";
+import { createCard, createDescriptionList, createNotice } from "../../ui/layout.js";
+import { createLink, formatCount, renderTime } from "../../ui/text.js";
+
+const STEPS = [
+  { state: "tracing", label: "Trace", description: "Finding the requests that depended on the marked ones." },
+  { state: "staging", label: "Stage", description: "Preparing the corrected values. Nothing is visible yet." },
+  { state: "fencing", label: "Commit", description: "Briefly holding calls on affected keys, to commit." },
+  {
+    state: "applying",
+    label: "Write",
+    description: "Committed: every new request sees the repair. Writing the values out.",
+  },
+  { state: "done", label: "Done", description: "" },
+];
+
+/** @param {Api.Repair} repair */
+function renderSteps({ state }) {
+  const currentIndex = STEPS.findIndex((step) => step.state === state);
+  const items = STEPS.map(({ label }, index) =>
+    createElement(
+      "li",
+      {
+        class: (index < currentIndex || state === "done") && "complete",
+        "aria-current": index === currentIndex && "step",
+      },
+      label,
+    ),
+  );
+  return createElement("ol", { class: "steps" }, items);
+}
+
+/** @param {Api.Repair} repair */
+function renderEstimate({ state, progress }) {
+  const fraction = progress?.fraction;
+  const remainingSeconds = progress?.remaining_seconds;
+  return [
+    createElement("p", {}, STEPS.find((step) => step.state === state)?.description),
+    createElement("progress", { value: fraction, "aria-label": "Progress of this step" }),
+    createElement(
+      "p",
+      { class: "muted" },
+      fraction != null && `${Math.floor(fraction * 100)}% of this step. `,
+      remainingSeconds == null ? "No estimate yet. " : `About ${formatDuration(remainingSeconds)} left. `,
+      "Closing this page does not stop the repair.",
+    ),
+  ];
+}
+
+/** @param {Api.Repair} repair @param {string} path */
+function renderProgress(repair, path) {
+  recordRepairState(repair);
+  const isDone = repair.state === "done";
+  return [
+    renderSteps(repair),
+    isDone
+      ? createNotice(
+          "success",
+          "The repair is done. Next, ",
+          createLink("sign off the worklist", `${path}/worklist`),
+          ", ",
+          createLink("resubmit legitimate requests", `${path}/resubmit`),
+          " and ",
+          createLink("lift the containment", "/contain"),
+          ".",
+        )
+      : renderEstimate(repair),
+    createDescriptionList("properties", {
+      "Tainted requests": formatCount(repair.tainted_requests),
+      Maximum: repair.max_tainted_requests != null && formatCount(repair.max_tainted_requests),
+      "Changed fields": formatCount(repair.changed_fields),
+      "Longest delay of a call": isDone && `${formatCount(repair.longest_hold_millis)} ms`,
+      "Done at": isDone && renderTime(repair.done_at),
+    }),
+  ];
+}
+
+/** @param {RepairContext} context */
+export function createProgressView({ signal, path }) {
+  const view = createAsyncView(
+    signal,
+    () => getJson(path, {}, signal),
+    (repair) => renderProgress(repair, path),
+    (repair) => repair.state !== "done",
+  );
+  return createCard("Progress", null, view);
+}

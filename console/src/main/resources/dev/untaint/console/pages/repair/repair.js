@@ -1,0 +1,92 @@
+// The page of one repair: its live status above one tab.
+
+import { getJson } from "../../lib/api.js";
+import { createAsyncView, createSlot } from "../../ui/async-view.js";
+import { createElement } from "../../ui/dom.js";
+import { createEmptyState, createLoadingState } from "../../ui/layout.js";
+import { renderText } from "../../ui/text.js";
+import { renderApplyTab } from "./apply.js";
+import { renderExplainTab } from "./explain.js";
+import { renderExportTab } from "./export.js";
+import { renderHeader } from "./header.js";
+import {
+  renderChangesTab,
+  renderEffectsTab,
+  renderExposedTab,
+  renderRequestsTab,
+  renderViolationsTab,
+} from "./lists.js";
+import { renderResubmitTab } from "./resubmit.js";
+import { renderSummaryTab } from "./summary.js";
+import { renderWorklistTab } from "./worklist.js";
+
+/** @type {{name: string, label: string, render: (context: RepairContext) => Content, needsDone?: boolean}[]} */
+const TABS = [
+  { name: "summary", label: "Summary", render: renderSummaryTab },
+  { name: "requests", label: "Requests", render: renderRequestsTab },
+  { name: "changes", label: "Changes", render: renderChangesTab },
+  { name: "effects", label: "Effects", render: renderEffectsTab },
+  { name: "violations", label: "Broken rules", render: renderViolationsTab },
+  { name: "exposed", label: "Exposed queries", render: renderExposedTab },
+  { name: "explain", label: "Explain", render: renderExplainTab },
+  { name: "apply", label: "Apply", render: renderApplyTab },
+  { name: "worklist", label: "Worklist", render: renderWorklistTab, needsDone: true },
+  { name: "resubmit", label: "Resubmit", render: renderResubmitTab, needsDone: true },
+  { name: "export", label: "Export", render: renderExportTab },
+];
+
+/** The tab is rendered again when this value changes. @param {Api.Repair} repair */
+function getPhase({ state }) {
+  return ["staging", "fencing", "applying", "blocked"].includes(state) ? "running" : state;
+}
+
+/** @param {(typeof TABS)[0]} tab @param {RepairContext} context */
+function renderTab(tab, context) {
+  const phase = getPhase(context.repair);
+  if (phase === "cancelled") return createEmptyState("This repair was cancelled, and changed no data.");
+  if (tab.needsDone && phase !== "done") return createEmptyState("This step follows once the repair is done.");
+  if (phase === "tracing" && tab.name !== "apply")
+    return createLoadingState("Tracing what depended on the marked requests…");
+  return tab.render(context);
+}
+
+/** @param {PageContext} context */
+export function renderRepairPage(context) {
+  const {
+    segments: [id = "", tabName],
+    signal,
+  } = context;
+  const path = `/repairs/${id}`;
+  const currentTab = TABS.find((tab) => tab.name === tabName) ?? TABS[0];
+  const slot = createSlot(signal);
+  let renderedPhase = "";
+  /** @param {Api.Repair} repair */
+  function renderStatus(repair) {
+    // The reason changes when an apply stops at its bound, which can happen between two polls.
+    const phase = `${getPhase(repair)} ${repair.reason}`;
+    if (phase !== renderedPhase) {
+      renderedPhase = phase;
+      slot.show((tabSignal) => renderTab(currentTab, { ...context, signal: tabSignal, repair, path }));
+    }
+    return renderHeader(repair, context.isOperator, currentTab.name);
+  }
+  const status = createAsyncView(
+    signal,
+    () => getJson(path, {}, signal),
+    renderStatus,
+    (repair) => repair.state !== "cancelled",
+  );
+  const links = TABS.map((tab) =>
+    createElement("a", { href: `#${path}/${tab.name}`, "aria-current": tab === currentTab && "page" }, tab.label),
+  );
+  return [
+    createElement(
+      "div",
+      { class: "repair-header" },
+      createElement("h1", { tabindex: -1 }, "Repair ", renderText(id)),
+      status,
+    ),
+    createElement("nav", { class: "tabs", "aria-label": "Repair" }, links),
+    slot.element,
+  ];
+}

@@ -1,0 +1,143 @@
+import { getJson, postJson } from "../../lib/api.js";
+import { loadStreamedPage } from "../../lib/paging.js";
+import { createAsyncView, createSlot } from "../../ui/async-view.js";
+import { openConfirmation } from "../../ui/dialog.js";
+import { createButton } from "../../ui/forms.js";
+import { createBadge, createCard, createDescriptionList, createNotice, createToolbar } from "../../ui/layout.js";
+import { createChoiceFilter, createFilteredList, createPagedList } from "../../ui/list.js";
+import { HANDLER_COLUMN, KEY_COLUMN, SERVICE_COLUMN, STATUS_COLUMN } from "../../ui/table.js";
+import { formatCount, renderMuted, renderRequestLink, renderText, renderValue } from "../../ui/text.js";
+
+const DEFAULT_REQUESTS_PER_SECOND = 500;
+
+const REASONS = new Map([
+  ["marked", "Marked as malicious"],
+  ["parent_undone", "Its sender was undone"],
+  ["not_resubmittable", "The handler is not declared safe to run again"],
+  ["original_failed", "The original failed, and its client may have retried"],
+  ["write_conflict", "It would overwrite a later write"],
+  ["principal_contained", "Its principal is contained"],
+  ["history_expired", "Its records have expired"],
+  ["too_large", "It has too many writes, effects and descendants"],
+]);
+
+/** @type {Column<{original_request_id: string}>} */
+const ORIGINAL_COLUMN = { title: "Undone request", render: (row) => renderRequestLink(row.original_request_id) };
+
+/** @type {Column<Api.ResubmittedRequest>[]} */
+const REQUEST_COLUMNS = [
+  STATUS_COLUMN,
+  ORIGINAL_COLUMN,
+  HANDLER_COLUMN,
+  KEY_COLUMN,
+  { title: "New request", render: (row) => renderRequestLink(row.request_id) },
+  { title: "Reason", render: ({ reason }) => renderText(REASONS.get(reason ?? "") ?? reason) },
+];
+
+/** @type {Column<Api.WithheldOperation>[]} */
+const WITHHELD_COLUMNS = [
+  { title: "Kind", render: (row) => createBadge(row.kind) },
+  ORIGINAL_COLUMN,
+  SERVICE_COLUMN,
+  KEY_COLUMN,
+  {
+    title: "Field or effect",
+    render: (row) => (row.type ? [renderText(row.type), " ", renderValue(row.payload)] : renderText(row.field)),
+  },
+];
+
+/** @param {string} path @param {Api.Resubmission["state"]} state */
+function createRateButton(path, state) {
+  const label = state === "running" ? "Change rate or pause" : "Resubmit requests";
+  const confirmRate = () =>
+    openConfirmation({
+      title: `${label}?`,
+      description: "Marked requests are never run, and no effect is executed twice.",
+      fields: [
+        {
+          name: "rate",
+          label: "Requests per second and shard",
+          type: "number",
+          value: String(DEFAULT_REQUESTS_PER_SECOND),
+          hint: "0 pauses.",
+          isRequired: true,
+        },
+      ],
+      confirmLabel: "Confirm",
+      style: "primary",
+      onConfirm: ({ rate }) => postJson(path, { requests_per_second: Number(rate) }),
+    });
+  return createButton(label, confirmRate, {
+    style: "primary",
+    subject: state === "running" ? "the resubmission" : undefined,
+  });
+}
+
+/** @param {Api.Resubmission} status @param {string} path @param {boolean} isOperator */
+function renderStatus(status, path, isOperator) {
+  const isRunning = status.state === "running";
+  return [
+    createToolbar(
+      createBadge(isRunning && status.requests_per_second === 0 ? "paused" : status.state),
+      isRunning && renderMuted(`${formatCount(status.requests_per_second)} requests per second and shard`),
+      isOperator && status.state !== "done" && createRateButton(path, status.state),
+    ),
+    isRunning && status.waiting_for.length > 0 && createNotice("info", `Waiting for ${status.waiting_for.join(", ")}.`),
+    createDescriptionList("metrics", {
+      Undone: formatCount(status.undone_requests),
+      Running: formatCount(status.running),
+      Completed: formatCount(status.completed),
+      Failed: formatCount(status.failed),
+      Skipped: formatCount(status.skipped),
+    }),
+  ];
+}
+
+/** @param {RepairContext} context @param {string} path */
+function renderLists(context, path) {
+  const load = loadStreamedPage;
+  const filters = [createChoiceFilter("status", "Status", ["completed", "failed", "skipped"])];
+  return [
+    createCard(
+      "Outcome of each request",
+      null,
+      createFilteredList(context, filters, {
+        path: `${path}/requests`,
+        columns: REQUEST_COLUMNS,
+        emptyText: "No outcome yet.",
+        load,
+      }),
+    ),
+    createCard(
+      "Withheld writes and effects",
+      "What a resubmitted request did not do again. Changed effects are on the worklist.",
+      createPagedList(
+        context.signal,
+        { path: `${path}/withheld`, columns: WITHHELD_COLUMNS, emptyText: "Nothing was withheld.", load },
+        {},
+      ),
+    ),
+  ];
+}
+
+/** @param {RepairContext} context */
+export function renderResubmitTab(context) {
+  const path = `${context.path}/resubmission`;
+  const lists = createSlot(context.signal);
+  let renderedState = "not_started";
+  /** @param {Api.Resubmission} status */
+  function renderResubmission(status) {
+    if (status.state !== renderedState) lists.show((signal) => renderLists({ ...context, signal }, path));
+    renderedState = status.state;
+    return renderStatus(status, path, context.isOperator);
+  }
+  const view = createAsyncView(
+    context.signal,
+    () => getJson(path, {}, context.signal),
+    renderResubmission,
+    (status) => status.state !== "done",
+  );
+  const description =
+    "Most tainted requests were legitimate. Those whose handler is declared safe run again on the repaired data, in their original order.";
+  return [createCard("Resubmit", description, view), lists.element];
+}

@@ -1,0 +1,116 @@
+import { createFlowChart } from "../../charts/flows.js";
+import { createTimelineChart } from "../../charts/timeline.js";
+import { formatDuration } from "../../lib/time.js";
+import { createCard, createColumns, createLoadingState } from "../../ui/layout.js";
+import {
+  createCountColumn,
+  createTable,
+  createTextColumn,
+  KEY_COLUMN,
+  SERVICE_COLUMN,
+  STATUS_COLUMN,
+} from "../../ui/table.js";
+import { createLink, formatCount, renderHandler, renderText } from "../../ui/text.js";
+import { createReportView } from "./report.js";
+
+/** @param {Api.RequestSummary} requests */
+function renderSpread({ timeline, flows }) {
+  return createColumns(
+    createCard(
+      "Spread over time",
+      `Tainted writes per service, by request time, in intervals of ${formatDuration(timeline.bucket_seconds)}.`,
+      createTimelineChart(timeline),
+    ),
+    createCard(
+      "Spread between services",
+      "Requests that were tainted by a request of the service on the left.",
+      createFlowChart(flows),
+    ),
+  );
+}
+
+/** @param {Api.RequestSummary} requests @param {string} path */
+function renderHandlers({ handlers }, path) {
+  /** @type {Column<(typeof handlers)[0]>[]} */
+  const columns = [
+    {
+      title: "Handler",
+      render: (row) =>
+        row.requests === 0
+          ? renderHandler(row)
+          : createLink(renderHandler(row), `${path}/requests`, { service: row.service, handler: row.handler }),
+    },
+    createCountColumn("Marked", "marked_requests"),
+    createCountColumn("Requests", "requests"),
+    createCountColumn("Writes", "writes"),
+  ];
+  const rows = handlers.toSorted((left, right) => right.requests - left.requests || right.writes - left.writes);
+  return createCard(
+    "Requests by handler",
+    "Requests count root calls. Writes count every call.",
+    createTable(columns, rows, "No request."),
+  );
+}
+
+/** @param {Api.ChangeSummary} changes @param {string} path */
+function renderTopFields({ top_fields: rows }, path) {
+  /** @type {Column<(typeof rows)[0]>[]} */
+  const columns = [
+    SERVICE_COLUMN,
+    KEY_COLUMN,
+    {
+      title: "Field",
+      render: ({ service, key, field }) => createLink(renderText(field), `${path}/explain`, { service, key, field }),
+    },
+    createCountColumn("Requests tainted", "tainted_requests"),
+  ];
+  return createCard(
+    "Fields that spread the most taint",
+    "Open a field to see how it was tainted.",
+    createTable(columns, rows, "No request read a tainted field."),
+  );
+}
+
+/** @param {Api.ChangeSummary} changes @param {string} path */
+function renderChangeCounts({ services, effects }, path) {
+  /** @type {Column<(typeof services)[0]>[]} */
+  const serviceColumns = [
+    { title: "Service", render: ({ service }) => createLink(service, `${path}/changes`, { service }) },
+    createCountColumn("Fields", "fields"),
+  ];
+  /** @type {Column<(typeof effects)[0]>[]} */
+  const effectColumns = [
+    SERVICE_COLUMN,
+    createTextColumn("Type", "type"),
+    STATUS_COLUMN,
+    {
+      title: "Effects",
+      isNumeric: true,
+      render: ({ service, type, status, count }) =>
+        createLink(formatCount(count), `${path}/effects`, { service, type, status }),
+    },
+  ];
+  return createColumns(
+    createCard("Effects by type", null, createTable(effectColumns, effects, "The requests emitted no effect.")),
+    createCard(
+      "Changed fields by service",
+      null,
+      createTable(
+        serviceColumns,
+        services.toSorted((left, right) => right.fields - left.fields),
+        "No field changes.",
+      ),
+    ),
+  );
+}
+
+/** @param {RepairContext} context */
+export function renderSummaryTab(context) {
+  const { path } = context;
+  return createReportView(context, ({ requests, changes, ready }) => [
+    requests && renderSpread(requests),
+    changes && renderChangeCounts(changes, path),
+    createColumns(requests && renderHandlers(requests, path), changes && renderTopFields(changes, path)),
+    !ready && createLoadingState("Computing the report…"),
+  ]);
+}

@@ -1,0 +1,115 @@
+import { getJson, postJson } from "../../lib/api.js";
+import { parseLocation } from "../../lib/location.js";
+import { createAsyncView, createSlot } from "../../ui/async-view.js";
+import { openConfirmation } from "../../ui/dialog.js";
+import { createElement } from "../../ui/dom.js";
+import { createButton } from "../../ui/forms.js";
+import { createBadge, createCard, createNotice } from "../../ui/layout.js";
+import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
+import {
+  createCountColumn,
+  createTable,
+  createTextColumn,
+  EFFECT_COLUMNS,
+  SERVICE_COLUMN,
+  STATUS_COLUMN,
+} from "../../ui/table.js";
+import { formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
+
+/** @typedef {(scope: object, effectCount: number, subject: string) => Content} CreateSignOffButton */
+
+/** @type {Field[]} */
+const FILTERS = [
+  { name: "service", label: "Service" },
+  { name: "type", label: "Type" },
+  createChoiceFilter("status", "Status", ["irreversible", "unknown", "compensation_failed"]),
+  { name: "open", label: "Sign-off", options: { "": "any", true: "open" } },
+];
+
+/** @param {Api.WorklistSummary} summary @param {CreateSignOffButton} createSignOffButton */
+function renderCategories({ total, open, categories }, createSignOffButton) {
+  /** @type {Column<(typeof categories)[0]>[]} */
+  const columns = [
+    STATUS_COLUMN,
+    SERVICE_COLUMN,
+    createTextColumn("Type", "type"),
+    createCountColumn("Total", "total"),
+    createCountColumn("Open", "open"),
+    {
+      title: "Sign-off",
+      render: ({ service, type, status, open: openCount }) =>
+        openCount === 0
+          ? createBadge("done")
+          : createSignOffButton({ service, type, status }, openCount, `all ${status} ${type} effects of ${service}`),
+    },
+  ];
+  return [
+    open === 0
+      ? createNotice("success", "No effect is open.")
+      : createNotice("warning", `${formatCount(open)} of ${formatQuantity(total, "effect")} open.`),
+    total > 0 && createTable(columns, categories, ""),
+  ];
+}
+
+/** @param {NonNullable<Api.WorklistItem["sign_off"]>} signOff */
+function renderSignOff({ actor, time, note }) {
+  return [renderText(note), createElement("div", {}, renderMuted([renderText(actor), ", ", renderTime(time)]))];
+}
+
+/** @param {RepairContext} context */
+export function renderWorklistTab(context) {
+  const path = `${context.path}/worklist`;
+  const slot = createSlot(context.signal);
+
+  /** @type {CreateSignOffButton} */
+  function createSignOffButton(scope, effectCount, subject) {
+    const confirmSignOff = () =>
+      openConfirmation({
+        title: `Sign off ${formatQuantity(effectCount, "effect")}?`,
+        description: "Your name and note are stored with each effect and in the audit log.",
+        fields: [{ name: "note", label: "What was done about it", isRequired: true }],
+        confirmLabel: "Sign off",
+        style: "primary",
+        onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).then(showWorklist),
+      });
+    return context.isOperator ? createButton("Sign off", confirmSignOff, { subject }) : createBadge("open");
+  }
+
+  /** @type {Column<Api.WorklistItem>[]} */
+  const columns = [
+    ...EFFECT_COLUMNS,
+    {
+      title: "Sign-off",
+      render: (item) =>
+        item.sign_off
+          ? renderSignOff(item.sign_off)
+          : createSignOffButton({ effect_ids: [item.effect_id] }, 1, `effect ${item.effect_id}`),
+    },
+  ];
+
+  function showWorklist() {
+    slot.show((signal) => [
+      createCard(
+        "Worklist",
+        "These effects left the system, and a person must follow them up.",
+        createAsyncView(
+          signal,
+          () => getJson(`${path}/summary`, {}, signal),
+          (summary) => renderCategories(summary, createSignOffButton),
+        ),
+      ),
+      createCard(
+        "Effects",
+        null,
+        createFilteredList({ ...context, signal, query: parseLocation().query }, FILTERS, {
+          path,
+          columns,
+          emptyText: "The worklist is empty.",
+        }),
+      ),
+    ]);
+  }
+
+  showWorklist();
+  return slot.element;
+}

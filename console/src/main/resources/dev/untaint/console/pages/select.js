@@ -1,0 +1,154 @@
+import { postJson } from "../lib/api.js";
+import { parseIdsFile } from "../lib/ids-file.js";
+import { navigateTo } from "../lib/location.js";
+import { addToDraft, clearDraft, createSelector, draft } from "../lib/selector.js";
+import { createElement, replaceContent } from "../ui/dom.js";
+import { createButton, createFields, createForm, getFormValues, TIME_RANGE_FIELDS } from "../ui/forms.js";
+import {
+  createCard,
+  createColumns,
+  createDescriptionList,
+  createHeading,
+  createNotice,
+  renderError,
+} from "../ui/layout.js";
+import { formatCount, formatQuantity, renderText } from "../ui/text.js";
+
+const MAX_LISTED_UNKNOWN_IDS = 100;
+
+/** @type {Field[]} */
+const TERM_FIELDS = [
+  { name: "principal", label: "Principal" },
+  { name: "service", label: "Service" },
+  { name: "handler", label: "Handler" },
+  ...TIME_RANGE_FIELDS,
+];
+
+/** @type {Field[]} */
+const ID_FIELDS = [
+  { name: "request_ids", label: "Request ids", type: "textarea", placeholder: "one per line" },
+  { name: "trace_ids", label: "Trace ids", type: "textarea", placeholder: "one per line" },
+];
+
+/** @type {Field[]} */
+const EXCLUSION_FIELDS = [
+  {
+    name: "excluded_handlers",
+    label: "Excluded handlers",
+    type: "textarea",
+    placeholder: "service/handler, one per line",
+  },
+  { name: "excluded_request_ids", label: "Excluded request ids", type: "textarea", placeholder: "one per line" },
+  { name: "excluded_trace_ids", label: "Excluded trace ids", type: "textarea", placeholder: "one per line" },
+];
+
+/** A file input that appends the file's ids to a list field of its form. @param {string} label @param {string} namePrefix */
+function createIdsFileInput(label, namePrefix) {
+  const input = createElement("input", { type: "file", "aria-label": label });
+  const status = createElement("small", {}, "A plain list, or CSV with a request_id or trace_id column.");
+  input.addEventListener("change", async () => {
+    const file = input.files?.[0];
+    if (!file) return;
+    try {
+      const { holdsTraceIds, ids } = parseIdsFile(new Uint8Array(await file.arrayBuffer()));
+      const name = namePrefix + (holdsTraceIds ? "trace_ids" : "request_ids");
+      addToDraft(name, ids);
+      const list = /** @type {HTMLTextAreaElement} */ (input.form?.elements.namedItem(name));
+      list.value = draft[name];
+      list.dispatchEvent(new Event("input", { bubbles: true }));
+      replaceContent(
+        status,
+        createNotice("success", `Added ${formatQuantity(ids.length, holdsTraceIds ? "trace id" : "request id")}.`),
+      );
+    } catch (error) {
+      input.value = "";
+      replaceContent(status, renderError(error));
+    }
+  });
+  return createElement("label", { class: "field" }, createElement("span", {}, label), input, status);
+}
+
+/** @param {Api.Selector} selector */
+function createPlanForm(selector) {
+  // A retry after a lost response then returns the same repair. randomUUID would need HTTPS.
+  const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const createPlan = async () => {
+    const { id } = await postJson("/repairs", { selector, idempotency_key: idempotencyKey });
+    navigateTo(`/repairs/${id}`);
+  };
+  return createForm({ content: null, submitLabel: "Plan the repair", onSubmit: createPlan });
+}
+
+/** @param {Api.Selector} selector @param {Api.Selection} selection @param {boolean} isOperator */
+function renderSelection(selector, selection, isOperator) {
+  const unknownIds = [...selection.unknown_request_ids, ...selection.unknown_trace_ids];
+  const listedIds =
+    unknownIds.slice(0, MAX_LISTED_UNKNOWN_IDS).join(", ") + (unknownIds.length > MAX_LISTED_UNKNOWN_IDS ? ", …" : "");
+  return createCard(
+    "Matches",
+    "A plan traces everything that depended on these requests. It changes no data.",
+    createDescriptionList("metrics", {
+      "Requests to mark": formatCount(selection.matched_requests),
+      Excluded: formatCount(selection.excluded_requests),
+    }),
+    unknownIds.length > 0 &&
+      createNotice("warning", `${formatQuantity(unknownIds.length, "unknown id")}: `, renderText(listedIds)),
+    selection.matched_requests === 0
+      ? createNotice("warning", "No command matches. Check the spelling and the time range.")
+      : isOperator
+        ? createPlanForm(selector)
+        : createNotice("info", "Planning a repair needs an operator token."),
+  );
+}
+
+/** @param {PageContext} context */
+export function renderSelectPage({ isOperator }) {
+  const result = createElement("div", { class: "stack" });
+  /** @param {Field[]} fields */
+  const createRow = (fields) => createElement("div", { class: "inline" }, createFields(fields, draft));
+  const content = createColumns(
+    createCard(
+      "Mark as malicious",
+      "A command is marked if it satisfies every field that is filled in.",
+      createRow(TERM_FIELDS),
+      createRow(ID_FIELDS),
+      createIdsFileInput("File of ids", ""),
+    ),
+    createCard(
+      "Exclude legitimate work",
+      "An excluded request is still undone if it read a tainted value.",
+      createRow(EXCLUSION_FIELDS.slice(0, 1)),
+      createRow(EXCLUSION_FIELDS.slice(1)),
+      createIdsFileInput("File of excluded ids", "excluded_"),
+    ),
+  );
+  let editCount = 0;
+  /** @param {Record<string, string>} values */
+  async function countMatches(values) {
+    const submittedEditCount = editCount;
+    const selector = createSelector(values);
+    const selection = await postJson("/selections", { selector });
+    if (editCount !== submittedEditCount) return;
+    replaceContent(result, renderSelection(selector, selection, isOperator));
+    result.scrollIntoView({ block: "nearest" });
+  }
+  const clearForm = () => {
+    form.reset();
+    form.dispatchEvent(new Event("input"));
+    clearDraft();
+  };
+  const form = createForm({
+    content,
+    submitLabel: "Count matches",
+    layout: "stack",
+    onSubmit: countMatches,
+    actions: createButton("Clear", clearForm),
+  });
+  // An edit removes the result, so that only a selector that was counted can be planned.
+  form.addEventListener("input", () => {
+    editCount++;
+    Object.assign(draft, getFormValues(form));
+    replaceContent(result, null);
+  });
+  return [createHeading("Select", "Choose the requests to undo. Untaint finds what depended on them."), form, result];
+}

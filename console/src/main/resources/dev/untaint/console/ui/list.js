@@ -1,0 +1,109 @@
+// Paged lists of the admin API, with their filters and exports.
+
+import { replaceQuery } from "../lib/location.js";
+import { loadPage } from "../lib/paging.js";
+import { createAsyncView, createSlot } from "./async-view.js";
+import { createElement } from "./dom.js";
+import { createExportButtons } from "./export.js";
+import { createButton, createFields, createForm } from "./forms.js";
+import { createToolbar, renderError } from "./layout.js";
+import { createTable } from "./table.js";
+import { formatCount, formatQuantity } from "./text.js";
+
+/**
+ * @template Row
+ * @typedef {{path: string, columns: Column<Row>[], emptyText: string, load?: typeof loadPage}} ListOptions
+ */
+
+/** @template Row @param {AbortSignal} signal @param {ListOptions<Row>} options @param {Query} query */
+export function createPagedList(signal, { path, columns, emptyText, load = loadPage }, query) {
+  const slot = createSlot(signal);
+  const isFiltered = Object.values(query).some(Boolean);
+  /** The start of each page up to the current one. @type {{cursor: string | null, rowIndex: number}[]} */
+  const starts = [{ cursor: null, rowIndex: 0 }];
+  const position = createElement("span", { class: "muted position", role: "status" });
+  const firstButton = createButton("First", () => showPage(1));
+  const previousButton = createButton("Previous", () => showPage(Math.max(1, starts.length - 1)));
+  const nextButton = createButton("Next", () => nextStart && showPage(starts.push(nextStart)));
+  /** @type {(typeof starts)[0] | null} */
+  let nextStart = null;
+
+  /** @param {number} pageNumber */
+  function showPage(pageNumber) {
+    starts.length = pageNumber;
+    const { cursor, rowIndex } = starts[pageNumber - 1];
+    nextStart = null;
+    position.textContent = "";
+    // Not `disabled`, which would take the focus from the button.
+    firstButton.ariaDisabled = previousButton.ariaDisabled = String(pageNumber === 1);
+    nextButton.ariaDisabled = "true";
+    slot.show((pageSignal) =>
+      createAsyncView(
+        pageSignal,
+        () => load(path, query, cursor, pageSignal),
+        (page) => renderPage(page, rowIndex),
+      ),
+    );
+  }
+
+  /** @param {Api.Page<Row>} page @param {number} rowIndex */
+  function renderPage({ items, next_cursor: cursor, total }, rowIndex) {
+    const endIndex = rowIndex + items.length;
+    nextStart = cursor === null ? null : { cursor, rowIndex: endIndex };
+    nextButton.ariaDisabled = String(cursor === null);
+    const knownTotal = cursor === null ? endIndex : isFiltered ? null : total;
+    const suffix = knownTotal === null ? "" : ` of ${formatQuantity(knownTotal, "row")}`;
+    position.textContent = items.length === 0 ? "" : `${formatCount(rowIndex + 1)}–${formatCount(endIndex)}${suffix}`;
+    if (cursor !== null) return createTable(columns, items, "No match so far. Next continues the search.");
+    return createTable(
+      columns,
+      items,
+      rowIndex > 0 ? "No more rows." : isFiltered ? "Nothing matches these filters." : emptyText,
+    );
+  }
+
+  showPage(1);
+  const toolbar = createToolbar(firstButton, previousButton, nextButton, position, createExportButtons(path, query));
+  return createElement("div", { class: "stack" }, toolbar, slot.element);
+}
+
+/**
+ * A form whose values are kept in the URL, above the result that render makes of them. If render throws, the error is
+ * the result.
+ * @param {PageContext} context @param {Field[]} fields @param {string} submitLabel
+ * @param {(values: Record<string, string>, signal: AbortSignal) => Content} render
+ */
+export function createQueryView({ query, signal }, fields, submitLabel, render) {
+  const slot = createSlot(signal);
+  /** @param {Record<string, string>} values */
+  function showResult(values) {
+    slot.show((resultSignal) => {
+      try {
+        return render(values, resultSignal);
+      } catch (error) {
+        return renderError(error);
+      }
+    });
+  }
+  /** @param {Record<string, string>} values */
+  function onSubmit(values) {
+    replaceQuery(values);
+    showResult(values);
+  }
+  showResult(Object.fromEntries(fields.map(({ name }) => [name, query[name] ?? ""])));
+  return [createForm({ content: createFields(fields, query), submitLabel, onSubmit }), slot.element];
+}
+
+/** @template Row @param {PageContext} context @param {Field[]} filters @param {ListOptions<Row>} options */
+export function createFilteredList(context, filters, options) {
+  return createQueryView(context, filters, "Filter", (values, signal) => createPagedList(signal, options, values));
+}
+
+/** @param {string} name @param {string} label @param {string[]} values @returns {Field} */
+export function createChoiceFilter(name, label, values) {
+  return {
+    name,
+    label,
+    options: { "": "any", ...Object.fromEntries(values.map((value) => [value, value.replaceAll("_", " ")])) },
+  };
+}

@@ -1,0 +1,58 @@
+// Renders the reads, writes, sends and effects of a step.
+
+import { createElement } from "./dom.js";
+import { createBadge } from "./layout.js";
+import { renderHandler, renderKeyLink, renderMuted, renderRequestLink, renderText, renderValue } from "./text.js";
+
+/** @param {string} kind @param {Content} description */
+function createLine(kind, description) {
+  return createElement("div", { class: "operation" }, createBadge(kind), createElement("div", {}, description));
+}
+
+/** @param {string | undefined} field */
+function renderField(field) {
+  return createElement("b", {}, renderText(field), " ");
+}
+
+/** @param {Api.FieldChange} change */
+export function renderRestoredField({ field, before, after }) {
+  return createLine("write", [renderField(field), renderValue(before), renderMuted(" → "), renderValue(after)]);
+}
+
+/** @param {Api.Operation} operation */
+export function renderOperation(operation) {
+  const field = renderField(operation.field);
+  const before = renderValue(operation.before);
+  switch (operation.op) {
+    case "get":
+      return createLine("read", field);
+    case "get_all":
+      return createLine("read", "all fields");
+    case "at_least":
+      return createLine("read", [field, "≥ ", renderValue(operation.value), renderMuted(` was ${operation.result}`)]);
+    case "set":
+    case "delete":
+      return createLine("write", [field, before, renderMuted(" → "), renderValue(operation.value)]);
+    case "add":
+      return createLine("write", [field, before, renderMuted(" add "), renderValue(operation.delta)]);
+    case "apply":
+      return createLine("write", [
+        field,
+        before,
+        renderMuted(` ${operation.operation} `),
+        renderValue(operation.argument),
+        renderMuted(" → "),
+        renderValue(operation.result),
+      ]);
+    case "send":
+      return createLine("send", [
+        renderRequestLink(operation.request_id),
+        " ",
+        renderHandler(operation),
+        " ",
+        renderKeyLink(operation),
+      ]);
+    case "emit":
+      return createLine("effect", [renderField(operation.type), renderValue(operation.payload)]);
+  }
+}

@@ -1,0 +1,78 @@
+// Tables, and the columns that several of them share.
+
+import { createElement } from "./dom.js";
+import { createBadge, createEmptyState } from "./layout.js";
+import {
+  formatCount,
+  renderHandler,
+  renderKeyLink,
+  renderPrincipalLink,
+  renderRequestLink,
+  renderText,
+  renderTime,
+  renderValue,
+} from "./text.js";
+
+/** @template Row @param {Column<Row>[]} columns @param {Row[]} rows @param {Content} emptyText */
+export function createTable(columns, rows, emptyText) {
+  if (rows.length === 0) return createEmptyState(emptyText);
+  const headers = columns.map((column) =>
+    createElement("th", { scope: "col", class: column.isNumeric && "numeric" }, column.title),
+  );
+  const body = rows.map((row) =>
+    createElement(
+      "tr",
+      {},
+      columns.map((column) => createElement("td", { class: column.isNumeric && "numeric" }, column.render(row))),
+    ),
+  );
+  const table = createElement(
+    "table",
+    {},
+    createElement("thead", {}, createElement("tr", {}, headers)),
+    createElement("tbody", {}, body),
+  );
+  return createElement("div", { class: "table" }, table);
+}
+
+/** @template {string} M @param {string} title @param {M} member @returns {Column<Record<M, string | null>>} */
+export function createTextColumn(title, member) {
+  return { title, render: (row) => renderText(row[member]) };
+}
+
+/** @template {string} M @param {string} title @param {M} member @returns {Column<Record<M, number | null>>} */
+export function createCountColumn(title, member) {
+  return { title, render: (row) => formatCount(row[member]), isNumeric: true };
+}
+
+export const SERVICE_COLUMN = createTextColumn("Service", "service");
+
+/** @type {Column<{service: string | null, key: string | null}>} */
+export const KEY_COLUMN = { title: "Key", render: renderKeyLink };
+
+/** @type {Column<{status: string}>} */
+export const STATUS_COLUMN = { title: "Status", render: (row) => createBadge(row.status) };
+
+/** @type {Column<{request_id: string | null}>} */
+export const REQUEST_COLUMN = { title: "Request", render: (row) => renderRequestLink(row.request_id) };
+
+/** @type {Column<{time: string | null}>} */
+export const TIME_COLUMN = { title: "Time", render: (row) => renderTime(row.time) };
+
+/** @type {Column<{principal: string | null}>} */
+export const PRINCIPAL_COLUMN = { title: "Principal", render: (row) => renderPrincipalLink(row.principal) };
+
+/** @type {Column<{service: string | null, handler: string | null}>} */
+export const HANDLER_COLUMN = { title: "Handler", render: renderHandler };
+
+/** @type {Column<Api.Request>[]} */
+export const REQUEST_COLUMNS = [REQUEST_COLUMN, TIME_COLUMN, PRINCIPAL_COLUMN, HANDLER_COLUMN, KEY_COLUMN];
+
+/** @type {Column<Api.Effect>[]} */
+export const EFFECT_COLUMNS = [
+  STATUS_COLUMN,
+  SERVICE_COLUMN,
+  createTextColumn("Type", "type"),
+  { title: "Payload", render: (row) => renderValue(row.payload) },
+  REQUEST_COLUMN,
+];

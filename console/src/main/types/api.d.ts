@@ -1,0 +1,242 @@
+/** The bodies of docs/admin-api.md, as far as the console reads them. */
+declare namespace Api {
+  /** An integer is a bigint if a number would lose digits. */
+  type Value = null | number | bigint | string | { base64: string };
+  interface Identity {
+    name: string;
+    role: "viewer" | "operator";
+  }
+  interface Token extends Identity {
+    created_at: string;
+    created_by: string;
+  }
+  interface Page<Row> {
+    items: Row[];
+    next_cursor: string | null;
+    total: number | null;
+  }
+  interface Request {
+    request_id: string;
+    parent_request_id: string | null;
+    principal: string | null;
+    trace_id: string | null;
+    time: string | null;
+    service: string | null;
+    key: string | null;
+    handler: string | null;
+  }
+  interface RequestDetails extends Request {
+    input: Value;
+    outcome: string | null;
+    steps: Step[];
+    truncated: boolean;
+  }
+  interface Member extends Request {
+    marked: boolean;
+    cause_request_id: string | null;
+  }
+  interface Operation {
+    op: "get" | "get_all" | "at_least" | "set" | "add" | "delete" | "apply" | "send" | "emit";
+    field?: string;
+    value?: Value;
+    before?: Value;
+    delta?: Value;
+    operation?: string;
+    argument?: Value;
+    result?: Value | boolean;
+    request_id?: string;
+    service?: string;
+    key?: string;
+    handler?: string;
+    type?: string;
+    payload?: Value;
+  }
+  interface Step extends Request {
+    type: "step";
+    call_path: string;
+    service: string;
+    key: string;
+    position: number;
+    ops: Operation[];
+  }
+  interface FieldChange {
+    field: string;
+    before: Value;
+    after: Value;
+  }
+  interface Compensation {
+    type: "compensation";
+    position: number;
+    epoch: number;
+    changes: FieldChange[];
+  }
+  interface Selector {
+    principal?: string;
+    from?: string;
+    to?: string;
+    service?: string;
+    handler?: string;
+    request_ids?: string[];
+    trace_ids?: string[];
+    exclude?: { request_ids?: string[]; trace_ids?: string[]; handlers?: string[] };
+  }
+  interface Selection {
+    matched_requests: number;
+    excluded_requests: number;
+    unknown_request_ids: string[];
+    unknown_trace_ids: string[];
+  }
+  /** Without a quorum of the metadata group, a status has only the required members. */
+  interface Repair {
+    id: string;
+    state: "tracing" | "planned" | "staging" | "fencing" | "applying" | "blocked" | "done" | "cancelled";
+    blocked_on: string[];
+    epoch: number | null;
+    marked_requests: number | null;
+    tainted_requests: number | null;
+    changed_fields: number | null;
+    swept_fields?: number;
+    effects?: number;
+    max_tainted_requests?: number | null;
+    progress?: { fraction: number | null; remaining_seconds: number | null };
+    created_at?: string;
+    done_at?: string;
+    longest_hold_millis?: number;
+    reason?: string | null;
+    warnings?: string[];
+    selector?: {
+      principal: string | null;
+      from: string | null;
+      to: string;
+      request_id_count: number | null;
+      trace_id_count: number | null;
+      criteria: string | null;
+    };
+  }
+  interface Timeline {
+    start: string;
+    bucket_seconds: number;
+    services: { service: string; requests: number[]; writes: number[] }[];
+  }
+  interface Flow {
+    from: string;
+    to: string;
+    requests: number;
+  }
+  interface RequestSummary {
+    total: number;
+    marked: number;
+    timeline: Timeline;
+    flows: Flow[];
+    handlers: { service: string; handler: string; requests: number; marked_requests: number; writes: number }[];
+  }
+  interface ChangeSummary {
+    total: number;
+    violations: number;
+    services: { service: string; fields: number }[];
+    effects: { service: string; type: string; status: string; count: number }[];
+    top_fields: { service: string; key: string; field: string; tainted_requests: number }[];
+  }
+  interface Summary {
+    ready: boolean;
+    error: string | null;
+    as_of: string | null;
+    committed: boolean;
+    requests: RequestSummary | null;
+    changes: ChangeSummary | null;
+    exposed: { total: number; incomplete: boolean } | null;
+  }
+  interface Change extends FieldChange {
+    service: string;
+    key: string;
+  }
+  interface Violation {
+    service: string;
+    key: string;
+    rule: string;
+  }
+  interface Effect {
+    effect_id: string;
+    request_id: string;
+    service: string;
+    type: string;
+    payload: Value;
+    status: string;
+  }
+  interface WorklistItem extends Effect {
+    sign_off: { actor: string; time: string; note: string } | null;
+  }
+  interface WorklistSummary {
+    total: number;
+    open: number;
+    categories: { service: string; type: string; status: string; total: number; open: number }[];
+  }
+  interface ChainLink {
+    request: Request;
+    reason: string;
+    via: { service: string; key: string; field: string; read: Operation | null; write: Operation | null } | null;
+  }
+  interface Explanation {
+    next_request_id: string | null;
+    chain: ChainLink[];
+  }
+  interface Containments {
+    in_force: boolean;
+    waiting_for: string[];
+    held_effects: number;
+    containments: {
+      principal: string;
+      from: string | null;
+      created_at: string;
+      tainted_requests: number | null;
+      problem: string | null;
+    }[];
+  }
+  interface Resubmission {
+    state: "not_started" | "running" | "done";
+    requests_per_second: number;
+    waiting_for: string[];
+    undone_requests: number;
+    running: number;
+    completed: number;
+    failed: number;
+    skipped: number;
+  }
+  interface ResubmittedRequest {
+    original_request_id: string;
+    request_id: string | null;
+    service: string;
+    key: string;
+    handler: string;
+    status: string;
+    reason: string | null;
+  }
+  interface WithheldOperation {
+    original_request_id: string;
+    service: string;
+    key: string;
+    kind: string;
+    field: string | null;
+    type: string | null;
+    payload: Value;
+  }
+  interface AuditEntry {
+    time: string;
+    actor: string;
+    action: string;
+    target: string;
+    details: string;
+    outcome: string;
+  }
+  interface Throughput {
+    requests_per_second: number;
+    calls_per_second: number;
+    silent_shards: number;
+  }
+  interface ClusterStatus {
+    coordinator: string;
+    pending_sends: number;
+    pending_effects: number;
+    down_shards: string[];
+  }
+}
