@@ -18,7 +18,9 @@ final class RatisSettings {
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 420;
     private static final int MAX_ELECTION_TIMEOUT_MILLIS = 520;
     private static final int PREFERRED_FIRST_TIMEOUT_MILLIS = 100;
-    private static final int OTHER_FIRST_TIMEOUT_MILLIS = 750;
+    /** Longer than the skew between the starts of three JVMs, or a machine may get two leaders and another none. */
+    private static final int OTHER_FIRST_TIMEOUT_MILLIS = 2_500;
+
     private static final int FIRST_TIMEOUT_JITTER_MILLIS = 100;
     private static final long MAX_SEGMENT_BYTES = 8L << 20;
     private static final long PREALLOCATED_BYTES = 1L << 20;

@@ -130,7 +130,7 @@ public final class PolicyControl {
                 null);
         var setup = new ControlMessage.RunSetup(
                 containment.getRunRepairId(), state.getEpoch() + 1, selector, retainedFromMillis, groups.getLeaders());
-        var control = new RunControl(createStamp.get(), setup, groups, node.getMonotonicMillis());
+        var control = new RunControl(createStamp.get(), setup, groups, false, node.getMonotonicMillis());
         control.setRefreshMillis(REFRESH_MILLIS);
         return new Run(control, timeMillis);
     }

@@ -69,7 +69,7 @@ final class ProgressMonitor {
             Phase phase = repair.state() instanceof Repair.Unapplied
                     ? status.phase()
                     : switch (run.getPhase()) {
-                        case TRACE -> Phase.TRACING;
+                        case TRACE, TRACE_AND_STAGE -> Phase.TRACING;
                         case STAGE -> Phase.STAGING;
                         case FENCE, PREPARE -> Phase.FENCING;
                     };

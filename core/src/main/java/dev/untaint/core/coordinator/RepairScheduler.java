@@ -133,6 +133,7 @@ final class RepairScheduler {
                                     repair.createdMillis() - node.retentionMillis(),
                                     leaders),
                             groups,
+                            current != null && repair.id() == current.id(),
                             node.getMonotonicMillis()));
         }
     }

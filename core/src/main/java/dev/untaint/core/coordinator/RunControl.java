@@ -47,7 +47,7 @@ final class RunControl {
     private final Stamp id;
     private final ControlMessage.RunSetup setup;
     private final GroupReports groups;
-    private RunPhase phase = RunPhase.TRACE;
+    private RunPhase phase;
     private @Nullable Stamp attempt;
     private long round = 1;
     private long roundStartMillis;
@@ -58,7 +58,8 @@ final class RunControl {
     private @Nullable TraceCounts completeCounts;
     private List<String> lastAbortCauses = List.of();
 
-    RunControl(Stamp id, ControlMessage.RunSetup setup, GroupReports groups, long nowMillis) {
+    RunControl(Stamp id, ControlMessage.RunSetup setup, GroupReports groups, boolean applying, long nowMillis) {
+        this.phase = applying ? RunPhase.TRACE_AND_STAGE : RunPhase.TRACE;
         this.id = id;
         this.setup = setup;
         this.groups = groups;

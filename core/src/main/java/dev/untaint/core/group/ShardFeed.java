@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The chunks of one feed that the shard has not acknowledged. It lasts for one run, term and writer epoch. */
 final class ShardFeed {
-    private static final int WINDOW_CHUNKS = 4;
+    private static final int WINDOW_CHUNKS = 8;
 
     private final GroupTerm term;
     private final int shardId;

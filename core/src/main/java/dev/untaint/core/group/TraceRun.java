@@ -149,7 +149,8 @@ final class TraceRun {
         boolean started = startedRound == directive.round();
         List<String> waitingFor = new ArrayList<>();
         long progress = driver.getCallCount() + savedBatchCount;
-        if (isStaging()) {
+        boolean awaitsStaging = isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE;
+        if (awaitsStaging) {
             long aliveSinceMillis = attempt == null ? roundStartMillis - ALIVE_MILLIS : Long.MIN_VALUE;
             for (ShardSession session : sessions) {
                 progress += session.getProgress();
@@ -161,7 +162,7 @@ final class TraceRun {
         boolean settled = started
                 && driver.isIdle()
                 && waitingFor.isEmpty()
-                && (!isStaging() || savedBatchCount == members.size());
+                && (!awaitsStaging || savedBatchCount == members.size());
         return new ControlMessage.RunReport(
                 directive.id(),
                 settled ? startedRound : 0,

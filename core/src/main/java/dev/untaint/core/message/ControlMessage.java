@@ -66,6 +66,8 @@ public sealed interface ControlMessage extends Message {
 
     enum RunPhase {
         TRACE,
+        /** The first round of a repair that is applied at once. It stages what it can, and waits for no shard. */
+        TRACE_AND_STAGE,
         STAGE,
         FENCE,
         PREPARE

@@ -141,7 +141,7 @@ final class Feeds {
     }
 
     /** Returns at most one chunk for each shard. If one call cannot serve all, the next starts with the others. */
-    List<TraceOutput.Chunk> createChunks(BitSet readyShardIds) {
+    List<TraceOutput.Chunk> createChunks(BitSet readyShardIds, boolean withCompensations) {
         int[] shardIds = IntStream.concat(
                         readyShardIds.stream().filter(shardId -> shardId > lastShardId),
                         readyShardIds.stream().filter(shardId -> shardId <= lastShardId))
@@ -157,11 +157,11 @@ final class Feeds {
         }
         TraceOutput.@Nullable Chunk[] chunks = new TraceOutput.Chunk[shardIds.length];
         workers.runTasks(
-                shardIds.length, itemCount / ITEMS_PER_UNIT, index -> chunks[index] = createChunk(shardIds[index]));
+                shardIds.length, itemCount / ITEMS_PER_UNIT, index -> chunks[index] = createChunk(shardIds[index], withCompensations));
         return Arrays.stream(chunks).filter(Objects::nonNull).toList();
     }
 
-    private TraceOutput.@Nullable Chunk createChunk(int shardId) {
+    private TraceOutput.@Nullable Chunk createChunk(int shardId, boolean withCompensations) {
         ChunkWriter chunk = new ChunkWriter();
         ShardEffects effects = effectsByShard.get(shardId);
         while (effects != null && effects.sentCount < effects.effectIds.size() && chunk.getRemainingBytes() > 0) {
@@ -170,8 +170,8 @@ final class Feeds {
                 effectItems.copyTo(effects.addresses.getLong(index), chunk.startItem());
             }
         }
-        for (Partition partition : partitions.getAll()) {
-            partition.compensations.writeItems(shardId, chunk);
+        if (withCompensations) {
+            partitions.getAll().forEach(partition -> partition.compensations.writeItems(shardId, chunk));
         }
         return chunk.isEmpty() ? null : new TraceOutput.Chunk(shardId, chunk.toByteArray());
     }

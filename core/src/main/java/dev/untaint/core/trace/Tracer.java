@@ -29,7 +29,9 @@ import java.util.List;
  */
 public final class Tracer {
     private static final int WORK_PER_THREAD = 8_192;
-    private static final int MEMBERS_PER_THREAD = 1_024;
+    private static final int MEMBERS_PER_THREAD = 4_096;
+    /** A group that finds most members also loads them all, so it must find many between two rounds of loading. */
+    private static final int ACCEPTED_PER_THREAD = 16_384;
 
     final TraceContext context;
     final Partitions partitions;
@@ -139,7 +141,7 @@ public final class Tracer {
             return memberLoader.loadMembers(context.members.takePending(batchSize));
         }
         if (partitions.getFirstOffset() != FieldQueue.EMPTY) {
-            return partitions.sweep(batchSize);
+            return partitions.sweep(ACCEPTED_PER_THREAD * workers.getParallelism());
         }
         return tailScan.scanPage(endOffset);
     }
@@ -158,7 +160,8 @@ public final class Tracer {
         if (shardIds.isEmpty() || (input.repairEndOffset() > 0 && !feeds.readRepairRecords(input.repairEndOffset()))) {
             return List.of();
         }
-        return feeds.createChunks(shardIds);
+        // Until the tracer is idle, most compensations would be replaced by later ones. An effect is final.
+        return feeds.createChunks(shardIds, idle);
     }
 
     private TraceOutput createOutput(List<TraceOutput.Chunk> chunks, boolean idle) {
