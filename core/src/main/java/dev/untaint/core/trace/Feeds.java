@@ -157,7 +157,9 @@ final class Feeds {
         }
         TraceOutput.@Nullable Chunk[] chunks = new TraceOutput.Chunk[shardIds.length];
         workers.runTasks(
-                shardIds.length, itemCount / ITEMS_PER_UNIT, index -> chunks[index] = createChunk(shardIds[index], withCompensations));
+                shardIds.length,
+                itemCount / ITEMS_PER_UNIT,
+                index -> chunks[index] = createChunk(shardIds[index], withCompensations));
         return Arrays.stream(chunks).filter(Objects::nonNull).toList();
     }
 

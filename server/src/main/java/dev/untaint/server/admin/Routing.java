@@ -1,6 +1,5 @@
 package dev.untaint.server.admin;
 
-import org.apache.commons.io.output.CloseShieldOutputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.untaint.core.cluster.LogNodeContext;
 import io.javalin.http.Context;
@@ -10,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import tools.jackson.core.JsonGenerator;
 
 /** Wraps handlers so that they run where their data is: on the coordinator, or on the leaders of the log groups. */
