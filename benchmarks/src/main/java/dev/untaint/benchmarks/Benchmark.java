@@ -243,8 +243,15 @@ public final class Benchmark implements AutoCloseable {
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
         progress.accept(
                 "  untainted traffic kept %.1f%% of its throughput".formatted(100 * impact.untaintedThroughputRatio()));
+        ResubmissionRun resubmission = null;
+        if (timing.resubmits()) {
+            progress.accept("Resubmitting the undone settlements");
+            resubmission =
+                    ResubmissionRun.run(admin, status.getId(), Duration.ofSeconds(timing.resubmissionTimeoutSeconds()));
+            monitor.waitUntilIdle();
+        }
         RepairVerifier.Outcome outcome = new RepairVerifier(cluster, admin, new KeyReader(services), progress)
-                .verify(status, closure, samples.values());
+                .verify(status, closure, samples.values(), timing.resubmits());
         violations.addAll(outcome.violations());
         return new RepairResult(
                 status.getMarkedRequests(),
@@ -255,6 +262,9 @@ public final class Benchmark implements AutoCloseable {
                 status.json().required("longest_hold_millis").asLong(),
                 impact,
                 outcome.findings(),
+                resubmission == null
+                        ? null
+                        : resubmission.createResult(admin, status.getId(), outcome.restoredSettlements()),
                 repair.states(),
                 TimeSeries.compute(log, span, repair.interval().startNanos()));
     }

@@ -60,8 +60,23 @@ public record BenchmarkResult(
             long longestHoldMillis,
             @JsonUnwrapped RepairImpact impact,
             @JsonUnwrapped RepairFindings findings,
+            @Nullable ResubmissionResult resubmission,
             List<StateChange> states,
             List<TimeSeries.Point> timeSeries) {}
+
+    /**
+     * The figures of the resubmission.
+     *
+     * @param verifiedSettlements those that the oracle found settled again, at the right rate
+     * @param withheld the number of effects and writes that were left out, by kind
+     */
+    public record ResubmissionResult(
+            long completed,
+            long failed,
+            long skipped,
+            double seconds,
+            long verifiedSettlements,
+            Map<String, Long> withheld) {}
 
     /** A state of the repair, first seen {@code startMillis} after it was submitted. */
     public record StateChange(String state, long startMillis) {}

@@ -28,7 +28,7 @@ record JsonRepairPrinter(PrintWriter out) implements RepairPrinter {
         }
     }
 
-    private void printLine(JsonNode line) {
+    void printLine(JsonNode line) {
         out.println(TerminalText.escape(line.toString()));
     }
 }

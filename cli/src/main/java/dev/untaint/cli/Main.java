@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             BenchAgentCommand.class,
             ClusterCommand.class,
+            ContainCommand.class,
             RepairCommand.class,
             TlsCommand.class,
             RunNodeCommand.class

@@ -14,7 +14,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code untaint repair}: the admin API for people. Results go to standard output, and progress to standard error. */
-@Command(name = "repair", description = "Plans, applies and inspects repairs. A repair runs on the server.")
+@Command(
+        name = "repair",
+        description = "Plans, applies and inspects repairs. A repair runs on the server.",
+        subcommands = ResubmitCommand.class)
 final class RepairCommand {
     @Spec
     CommandSpec command;

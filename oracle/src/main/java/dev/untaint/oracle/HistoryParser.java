@@ -3,6 +3,7 @@ package dev.untaint.oracle;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.ObjectReader;
@@ -14,20 +15,24 @@ final class HistoryParser {
 
     private HistoryParser() {}
 
-    static void parse(InputStream export, Oracle oracle) {
+    static void parse(InputStream export, Oracle oracle, Consumer<Step> listener) {
         try (MappingIterator<JsonNode> lines = LINE_READER.readValues(LINE_READER.createParser(export))) {
             while (lines.hasNextValue()) {
-                addLine(lines.nextValue(), oracle);
+                addLine(lines.nextValue(), oracle, listener);
             }
         }
     }
 
-    private static void addLine(JsonNode line, Oracle oracle) {
+    private static void addLine(JsonNode line, Oracle oracle, Consumer<Step> listener) {
         ShardId shard =
                 new ShardId(getString(line, "service"), line.required("shard").intValue());
         long position = getLong(line, "position");
         switch (getString(line, "type")) {
-            case "step" -> oracle.addStep(parseStep(line, shard, position));
+            case "step" -> {
+                Step step = parseStep(line, shard, position);
+                oracle.addStep(step);
+                listener.accept(step);
+            }
             case "activation" ->
                 oracle.addActivation(shard, position, line.required("epoch").intValue());
             default -> throw new IllegalArgumentException("history line has an unknown type: " + line);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Verifies repairs against a history. It takes the reported closures as claims and recomputes everything else.
@@ -40,7 +41,12 @@ public final class Oracle {
      * @throws IllegalArgumentException if a line has an unknown type or op, or a malformed request id
      */
     public void readHistory(InputStream export) {
-        HistoryParser.parse(export, this);
+        readHistory(export, _ -> {});
+    }
+
+    /** As {@link #readHistory(InputStream)}, and passes each step to {@code listener} too, for further checks. */
+    public void readHistory(InputStream export, Consumer<Step> listener) {
+        HistoryParser.parse(export, this, listener);
     }
 
     public void addStep(Step step) {

@@ -163,15 +163,26 @@ public record Profile(
      * @param baselineSeconds the measured period before the repair, after {@code warmupSeconds}
      * @param leadInSeconds the traffic before the repair is submitted
      * @param cooldownSeconds the traffic after it is done
+     * @param resubmissionTimeoutSeconds 0 leaves the undone settlements undone
      */
     public record Timing(
-            int warmupSeconds, int baselineSeconds, int leadInSeconds, int cooldownSeconds, int repairTimeoutSeconds) {
+            int warmupSeconds,
+            int baselineSeconds,
+            int leadInSeconds,
+            int cooldownSeconds,
+            int repairTimeoutSeconds,
+            int resubmissionTimeoutSeconds) {
         public Timing {
             requirePositive("timing.warmup_seconds", warmupSeconds);
             requirePositive("timing.baseline_seconds", baselineSeconds);
             requirePositive("timing.lead_in_seconds", leadInSeconds);
             requirePositive("timing.cooldown_seconds", cooldownSeconds);
             requirePositive("timing.repair_timeout_seconds", repairTimeoutSeconds);
+            requireRange("timing.resubmission_timeout_seconds", resubmissionTimeoutSeconds, 0, 86_400);
+        }
+
+        public boolean resubmits() {
+            return resubmissionTimeoutSeconds > 0;
         }
     }
 

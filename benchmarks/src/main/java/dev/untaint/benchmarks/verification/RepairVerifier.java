@@ -10,8 +10,10 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.examples.tamberlo.Audit;
 import dev.untaint.examples.tamberlo.Pricing;
+import dev.untaint.examples.tamberlo.Seller;
 import dev.untaint.oracle.JsonValues;
 import dev.untaint.oracle.Oracle;
+import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
@@ -59,14 +61,16 @@ public final class RepairVerifier {
     }
 
     /** The findings, and the first few violations of each check. The repair is right if there are none. */
-    public record Outcome(RepairFindings findings, List<String> violations) {}
+    public record Outcome(RepairFindings findings, long restoredSettlements, List<String> violations) {}
 
     /** {@code samples} holds the requests of every phase. */
-    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples)
+    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples, boolean resubmitted)
             throws InterruptedException {
         progress.accept("Verifying: exporting the history");
         var oracle = new Oracle(List.of(closure.toRepair(Workload.ATTACKER)), RepairVerifier::evaluateOperation);
-        runInParallel(splitHistoryExport(), path -> oracle.readHistory(openCompressedList(path)));
+        var settlements = new SettlementCheck();
+        Consumer<Step> listener = resubmitted ? settlements::addStep : _ -> {};
+        runInParallel(splitHistoryExport(), path -> oracle.readHistory(openCompressedList(path), listener));
 
         progress.accept("Verifying: replaying it without the closure");
         Verification verification = oracle.replay();
@@ -89,6 +93,10 @@ public final class RepairVerifier {
         if (!verdict.isVerified()) {
             violations.addFirst("violations by check: " + verdict.violationCounts());
         }
+        long restoredCount = settlements.check(
+                closure::contains,
+                seller -> verification.getExpectedValues(Seller.NAME, seller).get(Seller.PAYOUT_RATE.name()),
+                violations);
         var findings = new RepairFindings(
                 suspectCount,
                 statistics.taintDepth(),
@@ -96,7 +104,7 @@ public final class RepairVerifier {
                 verdict.stepCount(),
                 changeCounts,
                 countEffects(repairPath));
-        return new Outcome(findings, violations);
+        return new Outcome(findings, restoredCount, violations);
     }
 
     private InputStream openCompressedList(String path) throws InterruptedException {

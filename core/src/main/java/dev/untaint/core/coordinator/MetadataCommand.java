@@ -94,9 +94,9 @@ public sealed interface MetadataCommand {
     @Tag(42)
     record RecordUntraced(long containmentId, String problem) implements PolicyCommand {}
 
-    /** Starts a resubmission, or changes its rate. */
+    /** Starts a resubmission, or changes its rate. Only the first command decides {@code retryFailed}. */
     @Tag(43)
-    record Resubmit(long repairId, int requestsPerSecond) implements PolicyCommand {}
+    record Resubmit(long repairId, int requestsPerSecond, boolean retryFailed) implements PolicyCommand {}
 
     @Tag(44)
     record FinishResubmission(long repairId, ResubmissionProgress total) implements PolicyCommand {}

@@ -180,6 +180,16 @@ public final class PolicyControl {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));
     }
 
+    /** Returns a value that changes when a resubmission may have added to the worklist of the repair. */
+    public List<Object> getWorklistVersion(long repairId) {
+        Resubmission resubmission = state.getPolicies().findResubmission(repairId);
+        return resubmission == null
+                ? List.of()
+                : List.of(
+                        resubmission,
+                        streamReports().mapToLong(PolicyReport::worklistEffects).sum());
+    }
+
     public boolean isContained(String principal) {
         return getPolicy().findContainment(principal) != null;
     }

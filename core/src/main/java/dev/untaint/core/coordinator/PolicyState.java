@@ -65,7 +65,9 @@ public final class PolicyState {
                 result = startResubmission(resubmit, findRepair.apply(resubmit.repairId()), handingOver);
             case MetadataCommand.FinishResubmission(long id, ResubmissionProgress total) ->
                 resubmissions.computeIfPresent(
-                        id, (_, current) -> new Resubmission(id, current.epoch(), current.requestsPerSecond(), total));
+                        id,
+                        (_, current) -> new Resubmission(
+                                id, current.epoch(), current.requestsPerSecond(), current.retryFailed(), total));
         }
         if (!createPolicy(policy.version()).equals(policy)) {
             policy = createPolicy(policy.version() + 1);
@@ -106,7 +108,14 @@ public final class PolicyState {
             return new Conflict("a layout change is handing over; try again");
         }
         if (current == null || current.result() == null) {
-            resubmissions.put(id, new Resubmission(id, done.commit().epoch(), resubmit.requestsPerSecond(), null));
+            resubmissions.put(
+                    id,
+                    new Resubmission(
+                            id,
+                            done.commit().epoch(),
+                            resubmit.requestsPerSecond(),
+                            current == null ? resubmit.retryFailed() : current.retryFailed(),
+                            null));
         }
         return new Accepted(id);
     }
@@ -116,6 +125,9 @@ public final class PolicyState {
         return new Policy(
                 version,
                 List.copyOf(containments.values()),
-                running == null ? null : new Policy.ResubmissionOrder(running.epoch(), running.requestsPerSecond()));
+                running == null
+                        ? null
+                        : new Policy.ResubmissionOrder(
+                                running.epoch(), running.requestsPerSecond(), running.retryFailed()));
     }
 }

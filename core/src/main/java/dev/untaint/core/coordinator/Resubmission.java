@@ -12,4 +12,5 @@ public record Resubmission(
         long repairId,
         int epoch,
         int requestsPerSecond,
+        boolean retryFailed,
         @Nullable ResubmissionProgress result) {}

@@ -73,10 +73,12 @@ final class PolicyParticipant {
         List<String> lagging = new ArrayList<>();
         List<String> resubmitting = new ArrayList<>();
         long heldEffects = 0;
+        long worklistEffects = 0;
         for (ShardSession session : sessions) {
             StreamMessage.PolicyStatus status = session.getPolicyStatus();
             StreamSession stream = session.getStream();
             heldEffects += status.heldEffects();
+            worklistEffects += status.worklistEffects();
             if (status.version() < policy.version()
                     && (policy.containments().isEmpty() ? stream.mayHoldLease() : !stream.isOffline())) {
                 lagging.add(session.describe());
@@ -91,6 +93,12 @@ final class PolicyParticipant {
             }
         }
         return new ControlMessage.PolicyReport(
-                policy.version(), lagging, heldEffects, total, resubmitting, activity.listActiveRepairIds());
+                policy.version(),
+                lagging,
+                heldEffects,
+                worklistEffects,
+                total,
+                resubmitting,
+                activity.listActiveRepairIds());
     }
 }

@@ -94,7 +94,10 @@ final class ResubmissionPlanner {
     void onFetch(int shardId, StreamMessage.FetchCandidates fetch) {
         CandidateIndex source = index;
         Page current = pages.get(shardId);
+        Policy.ResubmissionOrder order = term.state.getPolicy().resubmission();
         if (source == null
+                || order == null
+                || order.epoch() != epoch
                 || fetch.epoch() != epoch
                 || fetch.shardEpoch() > term.state.getEpoch()
                 || (current != null && current.fetch.equals(fetch))) {
@@ -104,7 +107,7 @@ final class ResubmissionPlanner {
         pages.put(shardId, page);
         reads.submit(
                 page,
-                history -> new CandidatePageBuilder(source.readPage(shardId, fetch.afterPosition()), history),
+                history -> new CandidatePageBuilder(source.readPage(shardId, fetch.afterPosition()), history, order),
                 builder -> {
                     page.builder = builder;
                     startLevel(page);

@@ -95,4 +95,11 @@ public sealed interface CallMessage extends Message {
     /** Like {@link RedirectedInvoke}, for a client's request. */
     @Tag(91)
     record RedirectedForward(int senderNodeId, Forward forward) implements CallMessage {}
+
+    /** Asks whether the receiver serves. It answers only if it does. */
+    @Tag(100)
+    record Probe() implements CallMessage {}
+
+    @Tag(101)
+    record ProbeReply() implements CallMessage {}
 }

@@ -167,6 +167,7 @@ public sealed interface ControlMessage extends Message {
             long version,
             List<String> laggingShards,
             long heldEffects,
+            long worklistEffects,
             ResubmissionProgress resubmission,
             List<String> resubmittingShards,
             List<Long> activeRepairIds) {}

@@ -56,7 +56,7 @@ public final class MessagePolicy {
 
     private boolean isCallPermitted(int senderId, CallMessage message) {
         return switch (message) {
-            case CallMessage.Invoke _ -> true;
+            case CallMessage.Invoke _, CallMessage.Probe _, CallMessage.ProbeReply _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);

@@ -185,10 +185,18 @@ public sealed interface StreamMessage extends Message {
     @Tag(22)
     record StreamPending(long term, boolean canPrefetch) implements FromGroup {}
 
-    /** {@code resubmission} is durable, and present once the shard has made progress with the running one. */
+    /**
+     * How far a shard follows the policy.
+     *
+     * @param worklistEffects the withheld effects that need a sign-off, counted since the shard opened its stream
+     * @param resubmission durable, and present once the shard has made progress with the running one
+     */
     record PolicyStatus(
-            long version, long heldEffects, @Nullable ResubmissionProgress resubmission) {
-        public static final PolicyStatus EMPTY = new PolicyStatus(0, 0, null);
+            long version,
+            long heldEffects,
+            long worklistEffects,
+            @Nullable ResubmissionProgress resubmission) {
+        public static final PolicyStatus EMPTY = new PolicyStatus(0, 0, 0, null);
     }
 
     /** A question that only a {@link Policy} causes. It is repeated until it is answered. */

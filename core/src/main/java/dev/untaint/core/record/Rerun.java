@@ -20,7 +20,7 @@ public record Rerun(
         List<PriorWrite> writes,
         List<PriorEffect> effects) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
-    public static final String SENDER_PATH = "resubmit";
+    public static final String SENDER_PATH = "-1";
 
     /** The position of the original's first write to the field with the index term {@code fieldTerm}. */
     public record PriorWrite(long fieldTerm, long position) {}

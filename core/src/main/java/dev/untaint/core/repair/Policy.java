@@ -16,8 +16,13 @@ public record Policy(
         @Nullable ResubmissionOrder resubmission) {
     public static final Policy EMPTY = new Policy(0, List.of(), null);
 
-    /** Resubmits the repair of {@code epoch}. The rate is per shard, and 0 pauses. */
-    public record ResubmissionOrder(int epoch, int requestsPerSecond) {}
+    /**
+     * Resubmits the repair of {@code epoch}.
+     *
+     * @param requestsPerSecond per shard; 0 pauses
+     * @param retryFailed the repair marked failed resubmitted requests by id only to undo their steps, so they run too
+     */
+    public record ResubmissionOrder(int epoch, int requestsPerSecond, boolean retryFailed) {}
 
     public @Nullable Containment findContainment(String principal) {
         for (int index = 0; index < containments.size(); index++) {

@@ -5,6 +5,7 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,10 +49,10 @@ public final class CandidatePageBuilder {
     private Map<Long, Tree> currentLevel = new TreeMap<>();
     private Map<Long, Tree> nextLevel = new TreeMap<>();
 
-    public CandidatePageBuilder(CandidateIndex.Page page, SurvivorHistory history) {
+    public CandidatePageBuilder(CandidateIndex.Page page, SurvivorHistory history, Policy.ResubmissionOrder order) {
         lastPosition = page.lastPosition();
         for (StoredRecord stored : page.firstSteps()) {
-            Tree tree = new Tree(stored, history.findSkipReason(stored));
+            Tree tree = new Tree(stored, history.findSkipReason(stored, order));
             trees.add(tree);
             nextLevel.put(tree.firstStep.request().id(), tree);
         }

@@ -15,6 +15,7 @@ import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Policy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -63,21 +64,30 @@ public final class SurvivorHistory {
     }
 
     /** Returns why the request of {@code firstStep} must not run again, whatever it did, or null. */
-    public @Nullable SkipReason findSkipReason(StoredRecord firstStep) {
+    public @Nullable SkipReason findSkipReason(StoredRecord firstStep, Policy.ResubmissionOrder order) {
         RequestInfo request = ((StreamRecord.Step) firstStep.record()).request();
+        boolean retried = order.retryFailed() && request.isResubmitted() && !hasSucceeded(request, firstStep);
         // A later repair does not list a request that is already undone, but its selector may still match it.
-        if (closures.stream().anyMatch(closure -> closure.selector().matches(request))) {
+        if (closures.stream()
+                .anyMatch(closure -> closure.selector().matches(request)
+                        && !(retried
+                                && closure.epoch() == order.epoch()
+                                && closure.selector().requestIds() != null))) {
             return SkipReason.MARKED;
         }
         if (request.parentId() != Ids.NONE) {
             return undoneIds.contains(request.parentId()) ? SkipReason.PARENT_UNDONE : null;
         }
+        return hasSucceeded(request, firstStep) ? null : SkipReason.ORIGINAL_FAILED;
+    }
+
+    private boolean hasSucceeded(RequestInfo request, StoredRecord firstStep) {
         boolean[] succeeded = {false};
         history.find(Index.REQUEST, Terms.ofRequest(request.id()), firstStep.offset(), Long.MAX_VALUE, stored -> {
             succeeded[0] = stored.record() instanceof StreamRecord.Step step && step.outcome() == Outcome.OK;
             return !succeeded[0];
         });
-        return succeeded[0] ? null : SkipReason.ORIGINAL_FAILED;
+        return succeeded[0];
     }
 
     /** Returns the surviving writes to a key, up to the end of the history. It is valid until the next call. */

@@ -126,7 +126,9 @@ final class CallRunner {
     private void suspend(Call call, StepResult result) {
         call.deadlineMillis = Call.NO_DEADLINE;
         if (result instanceof StepResult.Call(List<CallTarget> targets)) {
-            Runnable dispatch = () -> session.outgoingCalls.dispatch(call, targets);
+            Runnable dispatch = call.request.rerun() == null
+                    ? () -> session.outgoingCalls.dispatch(call, targets)
+                    : () -> session.policy.probes.dispatchWhenServing(call, targets);
             if (hasCommandHandler(targets)) {
                 awaitConfirmed(call, dispatch);
             } else {

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Policy;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,10 @@ final class PolicyFollower {
     final EffectHolds effectHolds;
     final Resubmitter resubmitter;
     final WriteGuards writeGuards;
+    final CalleeProbes probes;
 
     private final Session session;
+    private long worklistEffectCount;
     private Policy policy = Policy.EMPTY;
     private StreamMessage.@Nullable PolicyStatus reportedStatus;
 
@@ -23,6 +26,7 @@ final class PolicyFollower {
         effectHolds = new EffectHolds(session, context);
         resubmitter = new Resubmitter(session, context);
         writeGuards = new WriteGuards(session, context);
+        probes = new CalleeProbes(session, context);
     }
 
     Policy getPolicy() {
@@ -41,6 +45,15 @@ final class PolicyFollower {
         }
     }
 
+    /** Appends {@code record} together with its step, and returns its position. */
+    long appendWithheld(StreamRecord.Withheld record) {
+        long position = session.stream.appendAttached(record);
+        if (record.kind().needsSignOff()) {
+            session.stream.runWhenDurable(position, () -> worklistEffectCount++);
+        }
+        return position;
+    }
+
     void onMessage(StreamMessage.PolicyReply message) {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
@@ -51,6 +64,7 @@ final class PolicyFollower {
 
     void onTick(long nowMillis) {
         writeGuards.onTick(nowMillis);
+        probes.onTick();
         if (policy.version() > 0) {
             effectHolds.onTick(nowMillis);
             resubmitter.onTick(nowMillis);
@@ -68,6 +82,6 @@ final class PolicyFollower {
 
     private StreamMessage.PolicyStatus createStatus() {
         return new StreamMessage.PolicyStatus(
-                policy.version(), effectHolds.getHeldCount(), resubmitter.findDurableProgress());
+                policy.version(), effectHolds.getHeldCount(), worklistEffectCount, resubmitter.findDurableProgress());
     }
 }

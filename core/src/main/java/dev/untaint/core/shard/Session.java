@@ -197,6 +197,8 @@ final class Session {
             case CallMessage.Reply reply -> outgoingCalls.onReply(reply);
             case CallMessage.Confirm confirm -> outgoingCalls.onConfirm(confirm);
             case CallMessage.KeepAlive(long callId) -> pendingReplies.keepAlive(callId);
+            case CallMessage.Probe _ -> policy.probes.onProbe(senderNodeId);
+            case CallMessage.ProbeReply _ -> policy.probes.onReply(senderNodeId);
             case CallMessage.Deliver delivery -> inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);
         }

@@ -112,6 +112,7 @@ public final class Shard {
             }
             session.pendingReplies.failEntries(entry -> entry.nodeId == nodeId, "is unreachable");
             session.outbox.onDisconnect(nodeId);
+            session.policy.probes.onDisconnect(nodeId);
         });
     }
 

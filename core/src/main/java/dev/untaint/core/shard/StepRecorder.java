@@ -36,7 +36,7 @@ final class StepRecorder {
             if (call.guard != null) {
                 call.guard
                         .takeRecords(failed)
-                        .forEach(record -> call.writePosition = session.stream.appendAttached(record));
+                        .forEach(record -> call.writePosition = session.policy.appendWithheld(record));
             }
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= session.repair.isUnderRepair(call.key, ops);

@@ -1,6 +1,7 @@
 package dev.untaint.examples.script;
 
 import static dev.untaint.api.HandlerOption.PUBLIC_IN_DEVELOPMENT;
+import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
 
 import dev.untaint.api.Application;
 import dev.untaint.api.CommandRef;
@@ -53,7 +54,8 @@ public final class ScriptApplication implements Application {
                 .command(
                         getCommand(name),
                         (context, script) -> ScriptInterpreter.runCommand(context, parser.parseCommand(script)),
-                        PUBLIC_IN_DEVELOPMENT)
+                        PUBLIC_IN_DEVELOPMENT,
+                        RESUBMITTABLE)
                 .query(
                         getQuery(name),
                         (context, script) -> ScriptInterpreter.runQuery(context, parser.parseQuery(script)),

@@ -22,6 +22,7 @@ public final class Ledger {
     public static final Field<Long> FEES = Field.int64("fees");
     public static final List<Field<Long>> ACCOUNTS = List.of(SALES, PAYABLE, PAID_OUT, FEES);
     public static final Field<Long> TOTAL_FEES = Field.int64("total_fees");
+    public static final Field<Long> SETTLED_RATE = Field.int64("settled_rate");
     public static final String PLATFORM_KEY = "platform";
 
     static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of(NAME, "get_balance", Long.class);
@@ -32,7 +33,7 @@ public final class Ledger {
 
     private static final CommandRef<Entry, Void> POST_ENTRY = CommandRef.of(NAME, "post_entry", Entry.class);
     private static final CommandRef<Long, Void> COUNT_FEE = CommandRef.of(NAME, "count_fee", Long.class);
-    private static final Field<Long> SETTLED_RATE = Field.int64("settled_rate");
+
     private static final Field<String> LAST_PAYEE = Field.string("last_payee");
 
     /** The settlement itself, and its tax, fraud and analytics calls. */

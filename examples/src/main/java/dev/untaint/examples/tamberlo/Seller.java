@@ -16,13 +16,14 @@ public final class Seller {
     /** A payout rate is in basis points of the sale price. */
     public static final long FULL_RATE = 10_000;
 
+    public static final Field<Long> PAYOUT_RATE = Field.int64("payout_rate");
+
     static final QueryRef<Void, Long> GET_PAYOUT_RATE = QueryRef.of(NAME, "get_payout_rate", Long.class);
     static final QueryRef<Void, String> GET_ADDRESS = QueryRef.of(NAME, "get_address", String.class);
     static final CommandRef<Long, Void> SET_PAYOUT_RATE = CommandRef.of(NAME, "set_payout_rate", Long.class);
     static final CommandRef<String, Void> SET_ADDRESS = CommandRef.of(NAME, "set_address", String.class);
     static final CommandRef<Shop, Void> OPEN_SHOP = CommandRef.of(NAME, "open_shop", Shop.class);
 
-    private static final Field<Long> PAYOUT_RATE = Field.int64("payout_rate");
     private static final Field<String> ADDRESS = Field.string("address");
 
     private Seller() {}

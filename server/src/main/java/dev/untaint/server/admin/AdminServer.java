@@ -64,6 +64,9 @@ public final class AdminServer implements AutoCloseable {
         new GroupReportEndpoints(services).register(routes);
         new ReportEndpoints(services).register(routes);
         new WorklistEndpoints(services).register(routes);
+        new ContainmentEndpoints(services).register(routes);
+        new ResubmissionEndpoints(services).register(routes);
+        new ResubmissionLists(services).register(routes);
         new SearchEndpoints(services).register(routes);
         new LookupEndpoints(services).register(routes);
         new ExplainEndpoint(services).register(routes);

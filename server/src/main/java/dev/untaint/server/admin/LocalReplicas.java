@@ -4,10 +4,14 @@ import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.PolicyControl;
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.http.Context;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -44,6 +48,20 @@ final class LocalReplicas {
     /** Reads the coordinator, or throws 503 if this node does not lead the metadata group. */
     <T> T readCoordinator(Function<Coordinator, T> read) {
         return call(result -> result.complete(read.apply(getLeadingCoordinator())));
+    }
+
+    /** Reads the containments and resubmissions, or throws 503 if this node does not lead the metadata group. */
+    <T> T readPolicy(Function<PolicyControl, T> read) {
+        return readCoordinator(coordinator -> read.apply(Objects.requireNonNull(coordinator.findPolicyControl())));
+    }
+
+    /** Returns no warnings on a node that does not lead the metadata group. */
+    List<String> listActivityWarnings(Repair repair) {
+        return call(result -> {
+            Coordinator coordinator = replicas.findCoordinator();
+            result.complete(ContainmentEndpoints.listWarnings(
+                    coordinator == null ? null : coordinator.findPolicyControl(), repair));
+        });
     }
 
     /** Returns the id of the repair that {@code command} concerned, or throws its error. */

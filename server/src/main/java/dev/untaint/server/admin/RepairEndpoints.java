@@ -201,6 +201,7 @@ final class RepairEndpoints {
     }
 
     private ObjectNode createJson(RepairStatus status, long nowMillis) {
-        return RepairStatusJson.create(status, nowMillis).putPOJO("progress", estimator.estimate(status, nowMillis));
+        return RepairStatusJson.create(status, nowMillis, local.listActivityWarnings(status.repair()))
+                .putPOJO("progress", estimator.estimate(status, nowMillis));
     }
 }

@@ -16,7 +16,7 @@ final class RepairStatusJson {
 
     private RepairStatusJson() {}
 
-    static ObjectNode create(RepairStatus status, long nowMillis) {
+    static ObjectNode create(RepairStatus status, long nowMillis, List<String> activityWarnings) {
         Repair repair = status.repair();
         Repair.Committed commit = repair.findCommit();
         ObjectNode json = createHeader(repair.id(), status.phase(), status.blockedOn())
@@ -34,7 +34,7 @@ final class RepairStatusJson {
             json.put("plan_seconds", plan.durationMillis() / 1000.0)
                     .put("planned_requests", plan.counts().taintedRequests());
         }
-        List<String> warnings = new ArrayList<>();
+        List<String> warnings = new ArrayList<>(activityWarnings);
         if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
             warnings.add("the selector matches no command");
         }

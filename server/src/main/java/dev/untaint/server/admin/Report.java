@@ -2,6 +2,7 @@ package dev.untaint.server.admin;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -25,6 +26,8 @@ final class Report implements AutoCloseable {
     private final ReportSection<ChangesSection> changes;
     private final ReportSection<ExposedSection> exposed;
     private final ReportSection<Worklist> worklist;
+    private List<Object> worklistVersion = List.of();
+    private boolean worklistServed = true;
 
     Report(
             GroupCalls groups,
@@ -63,9 +66,23 @@ final class Report implements AutoCloseable {
         };
     }
 
-    /** Returns the worklist, or throws 202 while it is being computed. */
-    Worklist getWorklist() throws InterruptedException {
-        return worklist.getResult(POLL_TIMEOUT);
+    /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
+    Worklist getWorklist(List<Object> version) throws InterruptedException {
+        discardOutdatedWorklist(version);
+        Worklist result = worklist.getResult(POLL_TIMEOUT);
+        synchronized (this) {
+            worklistServed = true;
+        }
+        return result;
+    }
+
+    /** Each computation is served at least once, so a running resubmission cannot starve the callers. */
+    private synchronized void discardOutdatedWorklist(List<Object> version) {
+        if (worklistServed && !worklist.isRunning() && !version.equals(worklistVersion)) {
+            worklistVersion = version;
+            worklistServed = false;
+            worklist.discardResult();
+        }
     }
 
     /** Returns the sections that are ready. They are started one after the other, the most urgent first. */

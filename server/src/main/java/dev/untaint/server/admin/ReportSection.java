@@ -68,6 +68,12 @@ final class ReportSection<T> implements AutoCloseable {
         closeFiles();
     }
 
+    /** Makes the next request compute the section again. It must not be running. */
+    synchronized void discardResult() {
+        task = null;
+        closeFiles();
+    }
+
     private synchronized FutureTask<T> start() {
         if (closed) {
             throw ApiException.createNotReady();

@@ -56,7 +56,9 @@ final class WorklistEndpoints {
         if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
             throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
         }
-        return services.reports().getReport(repairId, false).getWorklist();
+        return services.reports()
+                .getReport(repairId, false)
+                .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)));
     }
 
     private Worklist.View createView(Context context, Worklist worklist) {

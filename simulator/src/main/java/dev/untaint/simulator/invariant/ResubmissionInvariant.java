@@ -83,14 +83,21 @@ final class ResubmissionInvariant implements Invariant {
             }
             if (run.model().getRemovalEpoch(request.id()) != rerun.epoch()
                     || run.model().getRemovalEpoch(request.parentId()) <= step.epoch()
-                    || run.model()
-                            .getClosures()
-                            .get(rerun.epoch() - 1)
-                            .selector()
-                            .matches(request)) {
+                    || (run.model()
+                                    .getClosures()
+                                    .get(rerun.epoch() - 1)
+                                    .selector()
+                                    .matches(request)
+                            && !isRetry(run, rerun, request))) {
                 report.accept("request " + request.id() + " must not run again: " + durable);
             }
         }
+    }
+
+    private static boolean isRetry(RunRecord run, Rerun rerun, RequestInfo original) {
+        return original.isResubmitted()
+                && run.getDurableState().getResubmissions().stream()
+                        .anyMatch(resubmission -> resubmission.epoch() == rerun.epoch() && resubmission.retryFailed());
     }
 
     private static void checkResults(

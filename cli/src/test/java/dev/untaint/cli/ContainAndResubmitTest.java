@@ -1,0 +1,266 @@
+package dev.untaint.cli;
+
+import static dev.untaint.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.CallResponse;
+import dev.untaint.client.ServiceClient;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.LocalCluster;
+import dev.untaint.launcher.Ports;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the commands against real processes, which it kills. */
+class ContainAndResubmitTest {
+    private static final int TIMEOUT_SECONDS = 90;
+    private static final int KEY_COUNT = 3;
+    private static final int REQUEST_COUNT = 120;
+    private static final Map<String, ?> GET_RATE = Map.of("op", "get", "field", "rate");
+
+    /** The payload of each executed effect, by effect id. */
+    private static final Map<String, String> EXECUTED = new ConcurrentHashMap<>();
+
+    @TempDir
+    static Path directory;
+
+    private static HttpServer effectServer;
+    private static LocalCluster cluster;
+    private static ServiceClient services;
+    private static AdminClient admin;
+
+    @BeforeAll
+    static void startCluster() throws IOException, InterruptedException {
+        effectServer = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        effectServer.createContext("/", exchange -> {
+            JsonNode effect =
+                    JsonMapper.shared().readTree(exchange.getRequestBody().readAllBytes());
+            EXECUTED.put(
+                    effect.path("effect_id").asString(), effect.path("payload").asString());
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        effectServer.start();
+        ClusterSpec.Builder spec = ClusterSpec.builder("script")
+                .service("s0", 1)
+                .service("s1", 1)
+                .applicationSettings(Map.of(
+                        "effect_url",
+                        "http://127.0.0.1:" + effectServer.getAddress().getPort()));
+        cluster = LocalCluster.create(
+                directory, spec.basePort(Ports.findFreeRange(spec.build())).build());
+        cluster.up();
+        services = new ServiceClient(cluster.getClusterFile());
+        admin = new AdminClient(cluster.getClusterFile());
+    }
+
+    @AfterAll
+    static void stopCluster() throws InterruptedException {
+        effectServer.stop(0);
+        cluster.down();
+        services.close();
+        admin.close();
+    }
+
+    @Test
+    void containsAcrossCrashesUntilLiftedOrRepaired() throws Exception {
+        call("thief", "a", createSet("rate", 99)).requireSuccess();
+        String repairId = planRepair("thief");
+        call("thief", "b", createSet("rate", 99)).requireSuccess();
+        waitUntil(() ->
+                run("repair", "status", repairId, "--json").requireSuccess().contains("still active"));
+
+        assertThat(run("contain", "--principal", "thief").requireSuccess()).contains("thief");
+        assertThat(call("thief", "a", createSet("rate", 1)).body().path("error").asString())
+                .isEqualTo("principal_contained");
+        call("user", "a", GET_RATE, createEmail("cancelled")).requireSuccess();
+        call("user", "b", GET_RATE, createEmail("released")).requireSuccess();
+        waitUntil(() -> countHeldEffects() == 2);
+
+        crashNodes("s0-0", admin.getClusterStatus().path("log_leaders").path(0).asString());
+        assertThat(call("thief", "a", createSet("rate", 1)).status()).isEqualTo(403);
+        call("user", "a", createEmail("clean")).requireSuccess();
+        waitUntil(() -> EXECUTED.containsValue("clean") && countHeldEffects() == 2);
+
+        run("repair", "apply", repairId).requireSuccess();
+        waitUntil(() -> countHeldEffects() == 1);
+        assertThat(EXECUTED.values()).doesNotContain("cancelled", "released");
+
+        assertThat(run("contain", "--principal", "thief", "--lift").requireSuccess())
+                .contains("No principal");
+        waitUntil(() -> EXECUTED.containsValue("released"));
+        call("thief", "c", createSet("rate", 1)).requireSuccess();
+        assertThat(EXECUTED.values()).doesNotContain("cancelled");
+        assertThat(run("contain", "--principal", "thief", "--lift").requireFailure())
+                .contains("not contained");
+    }
+
+    @Test
+    void resubmitsExactlyOnceAcrossCrashes() throws Exception {
+        for (int key = 0; key < KEY_COUNT; key++) {
+            call("forger", "k" + key, createSet("rate", 99)).requireSuccess();
+        }
+        Map<String, ?> count = Map.of("op", "add", "field", "count", "delta", 1);
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            Map<String, ?> child = Map.of(
+                    "op",
+                    "send",
+                    "service",
+                    "s1",
+                    "key",
+                    "total",
+                    "ops",
+                    List.of(count, createEmail("receipt-" + index)));
+            call("user", "k" + index % KEY_COUNT, GET_RATE, count, createSet("last", index), child)
+                    .requireSuccess();
+        }
+        call("user", "k0", GET_RATE, Map.of("op", "get", "field", "limit"), createSet("limit", 1), count)
+                .requireSuccess();
+        call("owner", "k0", createSet("last", -1), createSet("limit", -1)).requireSuccess();
+        waitUntil(() -> countReceipts() == REQUEST_COUNT);
+        String repairId = planRepair("forger");
+        assertThat(run("repair", "resubmit", repairId).requireFailure()).contains("not done");
+        run("repair", "apply", repairId);
+
+        run("repair", "resubmit", repairId, "--rate", 20, "--no-wait").requireSuccess();
+        waitForCompleted(repairId, 10);
+        crashNodes("s0-0", admin.getClusterStatus().path("coordinator").asString());
+        waitForCompleted(repairId, 40);
+        crashNodes("s1-0", admin.getClusterStatus().path("log_leaders").path(0).asString());
+        run("repair", "resubmit", repairId);
+        waitUntil(() -> admin.getClusterStatus().path("pending_sends").asInt() == 0);
+        CommandResult repeated = run("repair", "resubmit", repairId);
+
+        assertThat(repeated.exitStatus()).isEqualTo(3);
+        assertThat(repeated.out())
+                .containsPattern("completed +120\n")
+                .containsPattern("skipped: marked +3\n")
+                .containsPattern("skipped: parent_undone +120\n")
+                .containsPattern("skipped: write_conflict +1\n")
+                .containsPattern("withheld: superseded_write +40\n")
+                .containsPattern("withheld: unchanged_effect +120\n");
+        assertThat(readFields("s0", "k0").toString()).isEqualTo("{\"count\":40,\"last\":-1,\"limit\":-1}");
+        assertThat(readFields("s0", "k2").toString()).isEqualTo("{\"count\":40,\"last\":119}");
+        assertThat(readFields("s1", "total").path("count").asInt()).isEqualTo(REQUEST_COUNT);
+        assertThat(countReceipts()).isEqualTo(REQUEST_COUNT);
+        assertThat(admin.getList("/v1/audit?action=repair.resubmit&target=repair+" + repairId))
+                .isNotEmpty();
+    }
+
+    @Test
+    void addsAWithheldEffectToAWorklistThatWasAlreadyRead() throws Exception {
+        call("intruder", "w", createSet("rate", 99)).requireSuccess();
+        call("user", "w", GET_RATE, Map.of("op", "emit", "type", "reservation", "payload", "seat"))
+                .requireSuccess();
+        waitUntil(() -> EXECUTED.containsValue("seat"));
+        String repairId = planRepair("intruder");
+        run("repair", "apply", repairId).requireSuccess();
+        String summaryPath = AdminClient.getRepairPath(repairId) + "/worklist/summary";
+        waitUntil(() -> countOpenItems(summaryPath) == 0);
+
+        assertThat(run("repair", "resubmit", repairId).out()).contains("withheld: compensated_effect");
+        waitUntil(() -> countOpenItems(summaryPath) == 1);
+    }
+
+    /** Returns -1 while the worklist is being computed. */
+    private static int countOpenItems(String summaryPath) throws InterruptedException {
+        return admin.get(summaryPath).path("open").asInt(-1);
+    }
+
+    @Test
+    void refusesBadInput() {
+        assertThat(run("contain", "--lift").requireFailure()).contains("--principal");
+        assertThat(run("contain", "--principal", "").requireFailure()).contains("needs a principal");
+        assertThat(run("repair", "resubmit", 987654).requireFailure()).contains("does not exist");
+        assertThat(run("repair", "resubmit", 1, "--rate=-1").requireFailure()).contains("requests_per_second");
+    }
+
+    private static CommandResult run(Object... arguments) {
+        return runCommand(Stream.concat(Stream.of(arguments), Stream.of("--dir", directory))
+                .toArray());
+    }
+
+    private static JsonNode runForJson(Object... arguments) {
+        return JsonMapper.shared()
+                .readTree(run(Stream.concat(Stream.of(arguments), Stream.of("--json"))
+                                .toArray())
+                        .requireSuccess()
+                        .lines()
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    private static String planRepair(String principal) {
+        return runForJson("repair", "plan", "--principal", principal).path("id").asString();
+    }
+
+    private static int countHeldEffects() {
+        return runForJson("contain").path("held_effects").asInt();
+    }
+
+    private static long countReceipts() {
+        return EXECUTED.values().stream()
+                .filter(payload -> payload.startsWith("receipt-"))
+                .count();
+    }
+
+    private static void waitForCompleted(String repairId, int count) throws Exception {
+        waitUntil(() -> admin.get(AdminClient.getResubmissionPath(repairId))
+                        .path("completed")
+                        .asInt()
+                >= count);
+    }
+
+    private static void crashNodes(String... names) throws InterruptedException {
+        for (String name : names) {
+            cluster.kill(name);
+        }
+        cluster.up();
+    }
+
+    private static CallResponse call(String principal, String key, Object... ops) throws InterruptedException {
+        return services.call(principal, "s0", key, "command", Map.of("ops", List.of(ops)));
+    }
+
+    private static JsonNode readFields(String service, String key) throws InterruptedException {
+        return services.call("auditor", service, key, "query", Map.of("ops", List.of(Map.of("op", "get_all"))))
+                .requireSuccess()
+                .body()
+                .path("results")
+                .path(0);
+    }
+
+    private static Map<String, ?> createSet(String field, int value) {
+        return Map.of("op", "set", "field", field, "value", value);
+    }
+
+    private static Map<String, ?> createEmail(String payload) {
+        return Map.of("op", "emit", "type", "email", "payload", payload);
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        Instant deadline = Instant.now().plusSeconds(TIMEOUT_SECONDS);
+        while (!condition.call()) {
+            assertThat(Instant.now())
+                    .as("the condition holds within %d s", TIMEOUT_SECONDS)
+                    .isBefore(deadline);
+            Thread.sleep(50);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.ResubmissionResult;
+import dev.untaint.core.record.StreamRecord;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The lists of a resubmission. Each group's leader makes its part from the records that the shards wrote. */
+final class ResubmissionLists {
+    private static final String REQUESTS = "resubmission/requests";
+    private static final String WITHHELD = "resubmission/withheld";
+    private static final String WORKLIST = "resubmission/worklist";
+    private static final List<String> COMMON_COLUMNS = List.of("original_request_id", "request_id", "service", "key");
+
+    private final AdminServices services;
+
+    ResubmissionLists(AdminServices services) {
+        this.services = services;
+    }
+
+    /** Returns the withheld effects that need a sign-off, as rows of the list {@code effects}. */
+    static Lists.RowSource listWorklistEffects(GroupCalls groups, long repairId) {
+        return groups.concatenate(GroupReportEndpoints.getPath(repairId, WORKLIST));
+    }
+
+    void register(RoutesConfig routes) {
+        registerPart(routes, REQUESTS, StreamRecord.Resubmitted.class, ResubmissionLists::convertResult);
+        registerPart(routes, WITHHELD, StreamRecord.Withheld.class, ResubmissionLists::convertWithheld);
+        registerPart(
+                routes,
+                WORKLIST,
+                StreamRecord.Withheld.class,
+                (shard, record) -> record.kind().needsSignOff()
+                        ? convertWithheld(shard, record).put("status", Json.formatConstant(record.kind()))
+                        : null);
+        routes.get(
+                "/v1/repairs/{id}/" + REQUESTS,
+                context -> streamList(context, REQUESTS, List.of("handler", "status", "reason")));
+        routes.get(
+                "/v1/repairs/{id}/" + WITHHELD,
+                context -> streamList(context, WITHHELD, List.of("kind", "field", "effect_id", "type", "payload")));
+    }
+
+    private <T extends StreamRecord.RepairRecord> void registerPart(
+            RoutesConfig routes, String name, Class<T> type, BiFunction<ShardInfo, T, @Nullable ObjectNode> convert) {
+        routes.get(
+                AccessControl.INTERNAL_PATH + "repairs/{id}/" + name,
+                services.routing().asGroupList(context -> {
+                    GroupClosure source = GroupClosure.read(services, context);
+                    return json -> source.forEachRecord(type, (shard, record) -> {
+                        ObjectNode row = convert.apply(shard, record);
+                        if (row != null) {
+                            Json.writeLine(json, row);
+                        }
+                    });
+                }));
+    }
+
+    /** Every column is also a filter. */
+    private void streamList(Context context, String name, List<String> ownColumns) throws Exception {
+        long repairId = RepairEndpoints.getRepairId(context);
+        if (Lists.isPaged(context)) {
+            throw ApiException.createInvalid("the list " + name + " has no pages; omit limit and cursor");
+        }
+        ReportEndpoints.requireClosure(services.leaders(), repairId);
+        if (Lists.isCsv(context)) {
+            AuditEndpoints.recordExport(services.leaders(), context, repairId, name);
+        }
+        List<String> columns =
+                Stream.concat(COMMON_COLUMNS.stream(), ownColumns.stream()).toList();
+        Predicate<JsonNode> filter = Parameters.createFilter(context, columns);
+        Lists.RowSource rows = services.groups().concatenate(GroupReportEndpoints.getPath(repairId, name));
+        Lists.stream(
+                context,
+                columns,
+                sink -> rows.forEachRow(row -> {
+                    if (filter.test(row)) {
+                        sink.accept(row);
+                    }
+                }));
+    }
+
+    private static @Nullable ObjectNode convertResult(ShardInfo shard, StreamRecord.Resubmitted record) {
+        return switch (record.result()) {
+            case null -> null;
+            case ResubmissionResult.Ran ran ->
+                createRow(ran.originalId(), ran.requestId(), shard, ran.key())
+                        .put("handler", ran.handler())
+                        .put("status", ran.outcome() == Outcome.OK ? "completed" : "failed")
+                        .put("reason", ran.outcome() == Outcome.OK ? null : Json.formatConstant(ran.outcome()));
+            case ResubmissionResult.Skipped skipped ->
+                createRow(skipped.originalId(), Ids.NONE, shard, skipped.key())
+                        .put("handler", skipped.handler())
+                        .put("status", "skipped")
+                        .put("reason", Json.formatConstant(skipped.reason()));
+        };
+    }
+
+    private static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {
+        boolean effect = record.kind().isEffect();
+        return createRow(record.originalId(), record.requestId(), shard, record.key())
+                .put("kind", Json.formatConstant(record.kind()))
+                .put("field", effect ? null : record.name())
+                .put("effect_id", effect ? Ids.formatEffectId(record.effectId()) : null)
+                .put("type", effect ? record.name() : null)
+                .set("payload", Json.parseDocument(record.payload()));
+    }
+
+    private static ObjectNode createRow(long originalId, long requestId, ShardInfo shard, String key) {
+        return Json.createObject()
+                .put("original_request_id", Json.formatRequestId(originalId))
+                .put("request_id", Json.formatRequestId(requestId))
+                .put("service", shard.service())
+                .put("key", key);
+    }
+}

@@ -1,0 +1,208 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.record.ResubmissionResult;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Administrator;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The forger writes {@code A}. The requests that read it there, and write {@code B}, are resubmitted. */
+class ResubmissionTest {
+    private static final Instruction EMIT = new Instruction.Emit(EffectType.PAYOUT, 0);
+
+    private final Scenario scenario = new Scenario();
+
+    @BeforeEach
+    void forgeValue() {
+        scenario.runCommand(FORGER, A, set(99));
+    }
+
+    @Test
+    void keepsALiveDeleteThatArrivesWhileTheRequestRuns() {
+        scenario.runCommand(USER, A, GET, new Instruction.Sleep(1_000), call(Program.createCommand(B, set(5))));
+        startRepairAndResubmission();
+        scenario.runCommand(USER, B, new Instruction.Put(Scenario.FIELD, Value.ABSENT));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(listWithheld()).containsExactly(WithheldKind.SUPERSEDED_WRITE);
+    }
+
+    @Test
+    void failsAReadModifyWriteWhenALiveWriteArrivesBetweenItsSteps() {
+        scenario.runCommand(USER, A, GET, call(Program.createCommand(B, GET, new Instruction.Sleep(1_000), set(5))));
+        startRepairAndResubmission();
+        scenario.runFor(500);
+        scenario.runCommand(USER, B, add(7));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(7));
+        assertThat(listWithheld()).containsExactly(WithheldKind.CONFLICTING_WRITE);
+        assertThat(getResult(0).failed()).isEqualTo(1);
+    }
+
+    @Test
+    void executesOnlyTheEffectThatWasCancelled() {
+        scenario.runCommand(
+                USER,
+                A,
+                GET,
+                call(Program.createCommand(B, EMIT, new Instruction.Emit(EffectType.RESERVATION, 5_000))));
+        scenario.runFor(1_000);
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(listWithheld()).containsExactly(WithheldKind.UNCHANGED_EFFECT);
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(2);
+    }
+
+    @Test
+    void undoesTheNewRequestWithTheSenderOfTheOriginal() {
+        scenario.runCommand(
+                "buyer",
+                B,
+                new Instruction.Send(Program.createCommand(A, GET, call(Program.createCommand(B, add(3)))), 0));
+        scenario.runFor(1_000);
+        startRepairAndResubmission();
+        scenario.waitUntil(
+                "the resubmission is done",
+                () -> !scenario.getSimulation().getResponder().hasWork());
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(3));
+        long sentMillis = scenario.listDurableRecords(B, StreamRecord.Step.class)
+                .getFirst()
+                .timeMillis();
+
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(_ -> new Selector("buyer", 0, sentMillis + 500, null, null), true, _ -> {});
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+    }
+
+    @Test
+    void remembersAWithheldEffectThroughASecondRepair() {
+        scenario.runCommand("other forger", B, set(98));
+        scenario.runCommand(USER, A, GET, call(Program.createCommand(B, GET, EMIT)));
+        scenario.runFor(1_000);
+        startRepairAndResubmission();
+        scenario.runFor(2_000);
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        now -> new Selector("other forger", 0, now, null, null),
+                        true,
+                        id -> scenario.getSimulation().getResponder().resubmitWhenDone(id, 100));
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(1).completed()).isEqualTo(1);
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(1);
+    }
+
+    @Test
+    void waitsForACalleeThatIsDown() {
+        for (int count = 0; count < 3; count++) {
+            scenario.runCommand(USER, A, GET, new Instruction.Sleep(500), call(Program.createCommand(B, add(1))));
+        }
+        startRepairAndResubmission();
+        scenario.getShard(B).getProcess().crash();
+        scenario.runFor(30_000);
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(0).completed()).isEqualTo(3);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(3));
+    }
+
+    @Test
+    void retriesAPartlyRunRequestOnceItsStepsAreUndone() {
+        Instruction addToB = call(Program.createCommand(B, add(1), EMIT));
+        scenario.runCommand(USER, A, GET, addToB, new Instruction.Sleep(1_000), addToB);
+        startRepairAndResubmission();
+        scenario.runFor(500);
+        scenario.getShard(A).getProcess().crash();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.UNFLUSHED_LOST);
+        scenario.waitUntil(
+                "the resubmission is done",
+                () -> !scenario.getSimulation().getResponder().hasWork());
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+        var failed = (ResubmissionResult.Ran)
+                Objects.requireNonNull(scenario.listDurableRecords(A, StreamRecord.Resubmitted.class)
+                        .getLast()
+                        .result());
+        assertThat(failed.outcome()).isEqualTo(Outcome.UNAVAILABLE);
+
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        administrator.createRepair(
+                now -> new Selector(null, 0, now, new long[] {failed.requestId()}, null), true, _ -> {});
+        scenario.waitUntil(
+                "its steps are undone",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
+        administrator.submitAfter(0, new MetadataCommand.Resubmit(2, 100, true));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(2);
+    }
+
+    @Test
+    void keepsToTheRateOverSeveralPages() {
+        for (int count = 0; count < 600; count++) {
+            scenario.runCommand(USER, A, GET, new Instruction.Add("count", 1));
+        }
+        startRepairAndResubmission();
+        scenario.runFor(2_000);
+        assertThat(listStartedCounts().getLast()).isBetween(20L, 220L);
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(0).completed()).isEqualTo(600);
+    }
+
+    private void startRepairAndResubmission() {
+        scenario.startRepair();
+        scenario.waitForDone();
+        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
+        scenario.waitUntil("a request is resubmitted", () -> listStartedCounts().contains(1L));
+    }
+
+    private List<Long> listStartedCounts() {
+        return scenario.listDurableRecords(A, StreamRecord.Resubmitted.class).stream()
+                .map(record -> record.progress().started())
+                .toList();
+    }
+
+    private List<WithheldKind> listWithheld() {
+        return scenario.listDurableRecords(B, StreamRecord.Withheld.class).stream()
+                .map(StreamRecord.Withheld::kind)
+                .toList();
+    }
+
+    private ResubmissionProgress getResult(int index) {
+        return Objects.requireNonNull(scenario.getCluster()
+                .getDurableState()
+                .getResubmissions()
+                .get(index)
+                .result());
+    }
+}
