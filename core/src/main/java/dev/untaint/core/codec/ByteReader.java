@@ -83,6 +83,18 @@ public final class ByteReader {
         return (value >>> 1) ^ -(value & 1);
     }
 
+    public int readSignedInt() {
+        return (int) readSigned();
+    }
+
+    public boolean readBoolean() {
+        int value = readByte();
+        if (value > 1) {
+            throw new MalformedDataException("boolean " + value + " is neither 0 nor 1");
+        }
+        return value == 1;
+    }
+
     /** Reads a count of elements of at least one byte each, so a forged count cannot exhaust the memory. */
     public int readLength() {
         long length = readUnsigned();

@@ -66,6 +66,14 @@ public final class ByteWriter {
         writeUnsigned((value << 1) ^ (value >> 63));
     }
 
+    public void writeSignedInt(int value) {
+        writeSigned(value);
+    }
+
+    public void writeBoolean(boolean value) {
+        writeByte(value ? 1 : 0);
+    }
+
     /** Writes the bytes without their length. */
     public void writeRaw(byte[] source, int offset, int length) {
         reserve(length);

@@ -67,10 +67,9 @@ public final class Codecs {
         if (type == long.class || type == Long.class) {
             return new Functions<Long>(ByteWriter::writeSigned, ByteReader::readSigned);
         } else if (type == int.class || type == Integer.class) {
-            return new Functions<Integer>(
-                    (writer, value) -> writer.writeSigned(value), reader -> (int) reader.readSigned());
+            return new Functions<Integer>(ByteWriter::writeSignedInt, ByteReader::readSignedInt);
         } else if (type == boolean.class || type == Boolean.class) {
-            return createConstantCodec(new Boolean[] {false, true});
+            return new Functions<Boolean>(ByteWriter::writeBoolean, ByteReader::readBoolean);
         } else if (type == String.class) {
             return new Functions<String>(ByteWriter::writeString, ByteReader::readString);
         } else if (type == byte[].class) {
@@ -78,7 +77,7 @@ public final class Codecs {
         } else if (type == long[].class) {
             return new Functions<long[]>(Codecs::writeDifferences, Codecs::readDifferences);
         } else if (type.isEnum()) {
-            return createConstantCodec(type.getEnumConstants());
+            return createEnumCodec(type.getEnumConstants());
         } else if (type.isRecord()) {
             return new RecordCodec(type);
         } else if (type.isSealed()) {
@@ -87,12 +86,11 @@ public final class Codecs {
         throw new IllegalArgumentException("no codec for " + type);
     }
 
-    private static Codec<Object> createConstantCodec(Object[] constants) {
-        List<Object> values = List.of(constants);
-        return new Functions<>((writer, value) -> writer.writeByte(values.indexOf(value)), reader -> {
+    private static Codec<Object> createEnumCodec(Object[] constants) {
+        return new Functions<>((writer, value) -> writer.writeByte(((Enum<?>) value).ordinal()), reader -> {
             int ordinal = reader.readByte();
             if (ordinal >= constants.length) {
-                throw new MalformedDataException("ordinal " + ordinal + " is not one of " + values);
+                throw new MalformedDataException("ordinal " + ordinal + " is not one of " + List.of(constants));
             }
             return constants[ordinal];
         });

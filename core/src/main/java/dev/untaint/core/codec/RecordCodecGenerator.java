@@ -1,0 +1,157 @@
+package dev.untaint.core.codec;
+
+import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Generates the codec of one record as a hidden class of straight-line code. Reflection would run several times as much
+ * code per message, which matters when many nodes share a CPU's caches: see journal/always-on-cost.md.
+ */
+final class RecordCodecGenerator {
+    /** One component of a record. {@code codec} is used unless {@link ByteWriter} has a method for the type. */
+    record Component(String name, Class<?> type, boolean nullable, Codec<Object> codec) {}
+
+    /** The suffixes of the methods of {@link ByteWriter} and {@link ByteReader}. */
+    private static final Map<Class<?>, String> METHOD_SUFFIXES = Map.of(
+            long.class, "Signed",
+            int.class, "SignedInt",
+            boolean.class, "Boolean",
+            String.class, "String",
+            byte[].class, "Bytes");
+
+    private static final ClassDesc CODEC = describeClass(Codec.class);
+    private static final ClassDesc WRITER = describeClass(ByteWriter.class);
+    private static final ClassDesc READER = describeClass(ByteReader.class);
+    private static final MethodTypeDesc WRITE = MethodTypeDesc.of(CD_void, WRITER, CD_Object);
+    private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, READER);
+    private static final int BUFFER_SLOT = 1;
+    private static final int RECORD_SLOT = 2;
+
+    private final ClassDesc record;
+    private final List<Component> components;
+
+    private RecordCodecGenerator(Class<?> type, List<Component> components) {
+        record = describeClass(type);
+        this.components = components;
+    }
+
+    /** The class joins the nest of {@code type}, so the record may be private. */
+    @SuppressWarnings("unchecked")
+    static Codec<Object> generateCodec(Class<?> type, List<Component> components) {
+        byte[] classFile = new RecordCodecGenerator(type, components).buildClass(type.getName() + "$Codec");
+        List<Codec<Object>> codecs = components.stream().map(Component::codec).toList();
+        try {
+            return (Codec<Object>) MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                    .defineHiddenClassWithClassData(classFile, codecs, true, MethodHandles.Lookup.ClassOption.NESTMATE)
+                    .lookupClass()
+                    .getConstructor()
+                    .newInstance();
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalArgumentException("cannot generate a codec for " + type, error);
+        }
+    }
+
+    private byte[] buildClass(String name) {
+        return ClassFile.of().build(ClassDesc.of(name), builder -> builder.withFlags(
+                        ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
+                .withInterfaceSymbols(CODEC)
+                .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, code -> code.aload(0)
+                        .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                        .return_())
+                .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::buildWrite)
+                .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::buildRead));
+    }
+
+    private void buildWrite(CodeBuilder code) {
+        MethodTypeDesc writeBoolean = MethodTypeDesc.of(CD_void, CD_boolean);
+        for (int index = 0; index < components.size(); index++) {
+            Component component = components.get(index);
+            Label end = code.newLabel();
+            if (component.nullable()) {
+                loadComponent(code.aload(BUFFER_SLOT), component)
+                        .invokestatic(describeClass(Objects.class), "nonNull", MethodTypeDesc.of(CD_boolean, CD_Object))
+                        .invokevirtual(WRITER, "writeBoolean", writeBoolean);
+                loadComponent(code, component).ifnull(end);
+            }
+            String suffix = METHOD_SUFFIXES.get(component.type());
+            if (suffix != null) {
+                loadComponent(code.aload(BUFFER_SLOT), component)
+                        .invokevirtual(
+                                WRITER, "write" + suffix, MethodTypeDesc.of(CD_void, describeClass(component.type())));
+            } else {
+                loadComponent(loadCodec(code, index).aload(BUFFER_SLOT), component)
+                        .ldc(component.name())
+                        .invokestatic(
+                                describeClass(Objects.class),
+                                "requireNonNull",
+                                MethodTypeDesc.of(CD_Object, CD_Object, CD_String))
+                        .invokeinterface(CODEC, "write", WRITE);
+            }
+            code.labelBinding(end);
+        }
+        code.return_();
+    }
+
+    private void buildRead(CodeBuilder code) {
+        code.new_(record).dup();
+        for (int index = 0; index < components.size(); index++) {
+            int componentIndex = index;
+            if (components.get(index).nullable()) {
+                code.aload(BUFFER_SLOT)
+                        .invokevirtual(READER, "readBoolean", MethodTypeDesc.of(CD_boolean))
+                        .ifThenElse(present -> readComponent(present, componentIndex), CodeBuilder::aconst_null);
+            } else {
+                readComponent(code, index);
+            }
+        }
+        List<ClassDesc> parameters = components.stream()
+                .map(component -> describeClass(component.type()))
+                .toList();
+        code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameters))
+                .areturn();
+    }
+
+    private void readComponent(CodeBuilder code, int index) {
+        Class<?> type = components.get(index).type();
+        String suffix = METHOD_SUFFIXES.get(type);
+        if (suffix != null) {
+            code.aload(BUFFER_SLOT).invokevirtual(READER, "read" + suffix, MethodTypeDesc.of(describeClass(type)));
+        } else {
+            loadCodec(code, index)
+                    .aload(BUFFER_SLOT)
+                    .invokeinterface(CODEC, "read", READ)
+                    .checkcast(describeClass(type));
+        }
+    }
+
+    private CodeBuilder loadComponent(CodeBuilder code, Component component) {
+        return code.aload(RECORD_SLOT)
+                .checkcast(record)
+                .invokevirtual(record, component.name(), MethodTypeDesc.of(describeClass(component.type())));
+    }
+
+    private static CodeBuilder loadCodec(CodeBuilder code, int index) {
+        return code.ldc(DynamicConstantDesc.ofNamed(BSM_CLASS_DATA_AT, DEFAULT_NAME, CODEC, index));
+    }
+
+    private static ClassDesc describeClass(Class<?> type) {
+        return type.describeConstable().orElseThrow();
+    }
+}
