@@ -9,7 +9,9 @@ import { createLogo } from "../ui/shell.js";
 async function signIn(values) {
   const token = values.token.trim();
   if (!/^[ -~]+$/.test(token)) throw new Error("A token has only printable ASCII characters.");
-  await sendRequest("/identity", { token });
+  await sendRequest("/identity", { token }).catch((error) => {
+    throw error.status === 401 ? new Error("The cluster does not know this token. It may have been revoked.") : error;
+  });
   startSession(token);
 }
 
