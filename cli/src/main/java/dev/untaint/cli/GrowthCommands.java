@@ -33,14 +33,14 @@ abstract class GrowthCommands {
     @Command(name = "add-group", description = "Adds a log group to the running cluster.")
     void addGroup(
             @Mixin DirectoryOption directory,
-            @Option(names = "--host", paramLabel = "HOST", split = ",", description = HOST_DESCRIPTION) @Nullable List<String> hosts,
+            @Option(names = "--host", split = ",", description = HOST_DESCRIPTION) @Nullable List<String> host,
             @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
             throws InterruptedException {
         try (ClusterGrowth growth = openGrowth(directory, basePort)) {
-            if (hosts == null) {
+            if (host == null) {
                 printTable(growth.addGroup());
             } else {
-                printNextSteps(growth.writeGroup(hosts), "add-group");
+                printNextSteps(growth.writeGroup(host), "add-group");
             }
         }
     }

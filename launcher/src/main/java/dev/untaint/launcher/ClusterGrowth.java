@@ -94,7 +94,7 @@ public final class ClusterGrowth implements AutoCloseable {
                                 .isPresent(),
                 "service %s has no active shard named %s",
                 service,
-                source);
+                String.valueOf(source));
         Optional<ServiceNodeConfig> pending = directory.readClusterFile().getServiceNodes().stream()
                 .filter(node -> node.service().equals(service)
                         && before.findShard(node.name()).isEmpty())

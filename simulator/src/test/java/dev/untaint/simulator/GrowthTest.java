@@ -19,6 +19,7 @@ import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.GrowthWorkload;
@@ -34,9 +35,10 @@ import org.junit.jupiter.api.Test;
 /** Adds log groups and shards and moves streams, at random and on scripted schedules. */
 class GrowthTest {
     private static final int SEED_COUNT = 1_000;
+    private static final long SHORT_RETENTION_MILLIS = 2_000;
 
-    private final Scenario scenario = new Scenario();
-    private final DurableState durableState = scenario.getCluster().getDurableState();
+    private Scenario scenario;
+    private DurableState durableState;
 
     @Test
     void everyPromiseHoldsForEverySeed() {
@@ -95,6 +97,7 @@ class GrowthTest {
 
     @Test
     void repairReachesBackAcrossAMoveThereAndBack() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         scenario.runCommand(USER, A, set(10));
         scenario.runCommand(FORGER, A, add(100));
         completeChange(new LayoutChange.MoveStream(0, 1));
@@ -110,7 +113,46 @@ class GrowthTest {
     }
 
     @Test
+    void storeFromBeforeTheCopiedBaseStateIsRebuilt() {
+        startScenario(SHORT_RETENTION_MILLIS);
+        scenario.runCommand(USER, A, set(10));
+        scenario.runFor(1_000);
+        ShardNode node = scenario.getShard(A);
+        SimulatedStore store = node.getNewestInstance().store();
+        store.setFull(true);
+        scenario.runCommand(USER, A, new Instruction.Put(Scenario.FIELD, Value.ABSENT));
+        waitForExpiry();
+        completeChange(new LayoutChange.MoveStream(0, 1));
+
+        node.getProcess().crash();
+        store.setFull(false);
+        node.restart(SimulatedStore.Recovery.INTACT);
+
+        assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void baseStateWithMorePagesThanPositionsIsCopied() {
+        startScenario(SHORT_RETENTION_MILLIS);
+        scenario.runCommand(
+                USER,
+                A,
+                IntStream.range(0, 1_000)
+                        .mapToObj(index -> new Instruction.Put("field-" + index, new Value.Int(index)))
+                        .toArray(Instruction[]::new));
+        waitForExpiry();
+        completeChange(new LayoutChange.MoveStream(0, 1));
+
+        scenario.getShard(A).getProcess().crash();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.WIPED);
+
+        scenario.assertPromisesHold();
+    }
+
+    @Test
     void splitWaitsForALongCallAndLetsARepairPass() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         ServiceKey key = findKeyOfNewShard();
         scenario.runCommand(FORGER, A, add(100));
         ClientRequest longCall = scenario.startCommand(USER, key, add(1), new Instruction.Sleep(8_000), add(1));
@@ -132,6 +174,7 @@ class GrowthTest {
 
     @Test
     void splitWaitsForTheNewShardAndCanBeCancelled() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         ShardNode node = submitSplit();
         node.getProcess().crash();
         scenario.runFor(5_000);
@@ -143,6 +186,17 @@ class GrowthTest {
 
         assertThat(durableState.getTopology().getVersion()).isZero();
         scenario.runCommand(USER, findKeyOfNewShard(), add(1));
+    }
+
+    private void startScenario(long retentionMillis) {
+        scenario = new Scenario(retentionMillis);
+        durableState = scenario.getCluster().getDurableState();
+    }
+
+    private void waitForExpiry() {
+        long endOffset = durableState.getHistory(0).getEndOffset();
+        scenario.waitUntil(
+                "the history has expired", () -> durableState.getHistory(0).getStartOffset() >= endOffset);
     }
 
     private static ServiceKey findKeyOfNewShard() {

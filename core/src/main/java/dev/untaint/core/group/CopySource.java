@@ -68,7 +68,7 @@ final class CopySource {
         } else {
             // Without its session, the stream gets no command after the seal.
             sessions.remove(GroupLayout.getSourceShardId(change));
-            propose(new GroupCommand.SealCopy(sequence, 0));
+            propose(new GroupCommand.SealCopy(sequence));
         }
     }
 
@@ -79,13 +79,12 @@ final class CopySource {
             int doublings = Math.min(layout.getTransfer().attemptCount() - 1, MAX_DRAIN_TIMEOUT_DOUBLINGS);
             drainDeadlineMillis = now + (FIRST_DRAIN_TIMEOUT_MILLIS << doublings);
         }
-        StreamState stream = session.getState();
+        // A later owner of the stream need not report: its first directive has the drain, or the new layout.
         boolean isDrained = drained != null
                 && drained.sequence() == sequence
-                && drained.writerEpoch() == stream.writerEpoch()
-                && drained.position() <= stream.endPosition();
+                && drained.position() <= session.getState().endPosition();
         if (isDrained || session.isOffline()) {
-            propose(new GroupCommand.SealCopy(sequence, stream.writerEpoch()));
+            propose(new GroupCommand.SealCopy(sequence));
         } else if (now >= drainDeadlineMillis) {
             propose(new GroupCommand.AbortHandover(sequence));
         } else if (!session.mayHoldLease()) {

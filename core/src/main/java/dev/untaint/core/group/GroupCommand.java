@@ -50,9 +50,9 @@ sealed interface GroupCommand {
     @Tag(30)
     record FollowLayout(LayoutState layout) implements LayoutCommand {}
 
-    /** Decides the handover of {@code sequence}. A split is valid only for the {@code writerEpoch} that has drained. */
+    /** The commit point of the handover of {@code sequence}, unless that is aborted already. */
     @Tag(31)
-    record SealCopy(long sequence, long writerEpoch) implements LayoutCommand {}
+    record SealCopy(long sequence) implements LayoutCommand {}
 
     @Tag(32)
     record AbortHandover(long sequence) implements LayoutCommand {}

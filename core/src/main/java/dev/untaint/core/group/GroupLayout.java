@@ -107,9 +107,9 @@ final class GroupLayout {
                     abortedSequence = sequence;
                 }
             }
-            case GroupCommand.SealCopy(long sequence, long writerEpoch) -> {
+            case GroupCommand.SealCopy(long sequence) -> {
                 if (isUndecided(sequence)) {
-                    sealCopy(getTransfer().change(), writerEpoch);
+                    sealCopy(getTransfer().change());
                 }
             }
             case GroupCommand.AddCopy(ControlMessage.CopyReply reply) -> {
@@ -154,16 +154,14 @@ final class GroupLayout {
         }
     }
 
-    private void sealCopy(LayoutChange change, long writerEpoch) {
+    private void sealCopy(LayoutChange change) {
         int shardId = getSourceShardId(change);
         StoredStream stored = shardId < 0 ? null : getStoredStream(shardId);
         byte[] streamState = new byte[0];
         if (stored != null) {
             StreamState stream = state.getStream(shardId);
             boolean split = change instanceof LayoutChange.SplitShard;
-            if (split && stream.writerEpoch() != writerEpoch) {
-                return; // The new owner has not drained the keys.
-            }
+
             streams.put(shardId, split ? stored.withSplitPosition(stream.endPosition()) : stored);
             streamState = StreamState.CODEC.encode(stream);
         }

@@ -175,7 +175,7 @@ public sealed interface StreamMessage extends Message {
 
     /** No record after {@code position} concerns the keys of the drain with {@code sequence}, while that lasts. */
     @Tag(20)
-    record KeysDrained(long writerEpoch, long sequence, long position) implements FromShard {}
+    record KeysDrained(long sequence, long position) implements FromShard {}
 
     /** The sender's layout, for a shard whose stream its group does not hold, or has just {@code received}. */
     @Tag(21)

@@ -85,8 +85,7 @@ final class KeyHandover {
             return;
         }
         if (report == null && isDrained()) {
-            report = new StreamMessage.KeysDrained(
-                    session.stream.getWriterEpoch(), drain.sequence(), session.stream.getLastPosition());
+            report = new StreamMessage.KeysDrained(drain.sequence(), session.stream.getLastPosition());
             session.stream.flush();
         }
         if (report != null) {
