@@ -2,6 +2,7 @@ package dev.untaint.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.core.cluster.NodeIds;
@@ -48,6 +49,32 @@ class ClusterFileTest {
         assertThat(root.at("/admin_token_file").asString()).isEqualTo("/cluster/admin.token");
         assertThat(root.at("/nodes/3/role").asString()).isEqualTo("service");
         assertThat(root.at("/nodes/3/pid_file").asString()).isEqualTo("/cluster/ledger.pid");
+    }
+
+    @Test
+    void addedNodesAreNotPartOfTheInitialLayout() {
+        ClusterFile initial = ClusterFile.read(file);
+        initial.withAddedNodes(List.of(createAddedShard("ledger", 1))).write(file);
+
+        assertThat(ClusterFile.read(file).getAddress(18).getPort()).isEqualTo(7200);
+        assertThat(ClusterFile.read(file).toTopology().getShards())
+                .isEqualTo(initial.toTopology().getShards());
+        assertThatThrownBy(() -> initial.withAddedNodes(List.of(createAddedShard("sellers", 0))))
+                .hasMessageContaining("added_nodes must not have all shards of a service");
+    }
+
+    private static NodeConfig createAddedShard(String service, int index) {
+        return new ServiceNodeConfig(
+                "added",
+                service,
+                index,
+                18,
+                0,
+                "127.0.0.1",
+                7200,
+                createUrl(7201),
+                Path.of("/added"),
+                Path.of("/added.pid"));
     }
 
     @Test

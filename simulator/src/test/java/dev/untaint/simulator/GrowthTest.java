@@ -12,12 +12,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -148,6 +151,50 @@ class GrowthTest {
         scenario.getShard(A).restart(SimulatedStore.Recovery.WIPED);
 
         scenario.assertPromisesHold();
+    }
+
+    @Test
+    void stalledCopyKeepsTheRecordsThatItHasYetToRead() {
+        startScenario(SHORT_RETENTION_MILLIS);
+        // Without these reports no handover starts, so the source still takes appends.
+        Scenario.Hold reports =
+                scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.GroupReport report
+                        && report.layout().progress() == ControlMessage.TransferProgress.READY);
+        Scenario.Hold pages = scenario.holdMessages(
+                envelope -> envelope.message() instanceof ControlMessage.CopyReply reply && reply.pageIndex() > 1);
+        submitCommand(new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(0, 1)));
+        pages.waitForMessage();
+        scenario.runCommand(USER, A, set(10));
+        scenario.runFor(5 * SHORT_RETENTION_MILLIS);
+        pages.discard();
+        reports.discard();
+        scenario.waitUntil("the move is complete", () -> !durableState.hasTransfer());
+
+        scenario.getShard(A).getProcess().crash();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.WIPED);
+
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(10));
+    }
+
+    @Test
+    void shardWithAnotherInitialLayoutGetsNoStream() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        Runnable removeFilter = scenario.getCluster()
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof StreamMessage.OpenStream open
+                        ? new Envelope(
+                                envelope.sender(),
+                                envelope.receiver(),
+                                new StreamMessage.OpenStream(
+                                        open.processId(), open.openSequence(), open.layoutDigest() + 1))
+                        : envelope);
+        scenario.getShard(A).getProcess().crash();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+
+        scenario.runFor(10_000);
+        assertThat(scenario.getShard(A).getNewestInstance().shard().isServing()).isFalse();
+        removeFilter.run();
+        scenario.waitUntilServing(A);
     }
 
     @Test
