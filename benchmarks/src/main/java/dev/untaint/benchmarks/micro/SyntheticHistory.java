@@ -38,6 +38,7 @@ final class SyntheticHistory {
     private final Topology topology;
     private final int group;
     private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom extraRandom = new SplittableRandom(2);
     private final ByteWriter[] buffers = new ByteWriter[SERVICE_COUNT * SHARDS_PER_SERVICE];
     private final long[] bufferedCounts = new long[buffers.length];
     private final long[] positions = new long[buffers.length];
@@ -87,27 +88,42 @@ final class SyntheticHistory {
     }
 
     void appendSettlements(long count) {
+        appendSettlements(count, 0, 0);
+    }
+
+    /**
+     * Each settlement is followed by {@code untouchedCount} settlements on keys that no repair touches, and by
+     * {@code dirtyCount} honest commands that add to a seller's balance and to the platform-wide counter.
+     */
+    void appendSettlements(long count, int untouchedCount, int dirtyCount) {
         for (long index = 1; index <= count; index++) {
-            addSettlement();
+            addSettlement(random, "");
+            for (int extra = 0; extra < untouchedCount; extra++) {
+                addSettlement(extraRandom, "other-");
+            }
+            for (int extra = 0; extra < dirtyCount; extra++) {
+                addAdjustment();
+            }
             if (index % COMMANDS_PER_APPEND == 0 || index == count) {
                 flush();
             }
         }
     }
 
-    private void addSettlement() {
-        RequestInfo request = createRequest("buyer-" + random.nextInt(1_000_000));
-        int seller = random.nextInt(SELLER_COUNT);
-        int listing = random.nextInt(LISTING_COUNT);
-        int cents = 100 + random.nextInt(10_000);
-        addStep(request, RATE_SERVICE, "seller-", seller, List.of(new Op.Get("payout_rate", 1)));
+    /** Values of keys with a {@code prefix} are not kept, since nothing folds them. */
+    private void addSettlement(SplittableRandom source, String prefix) {
+        RequestInfo request = createRequest("buyer-" + source.nextInt(1_000_000));
+        int seller = source.nextInt(SELLER_COUNT);
+        int listing = source.nextInt(LISTING_COUNT);
+        int cents = 100 + source.nextInt(10_000);
+        addStep(request, RATE_SERVICE, prefix + "seller-", seller, List.of(new Op.Get("payout_rate", 1)));
         for (int service = EMAIL_SERVICE + 1; service < SERVICE_COUNT; service++) {
-            addStep(request, service, "listing-", listing, List.of(new Op.Get("state", 1)));
+            addStep(request, service, prefix + "listing-", listing, List.of(new Op.Get("state", 1)));
         }
         addStep(
                 request,
                 LEDGER_SERVICE,
-                "entry-",
+                prefix + "entry-",
                 commandCount,
                 List.of(
                         new Op.Put("debit", Value.ABSENT, new Value.Int(cents)),
@@ -115,25 +131,44 @@ final class SyntheticHistory {
         addStep(
                 request,
                 BALANCE_SERVICE,
-                "seller-",
+                prefix + "seller-",
                 seller,
                 List.of(new Op.Add("balance", new Value.Int(balances[seller]), cents)));
-        addStep(request, FEE_SERVICE, "platform-", 0, List.of(new Op.Add("fees", new Value.Int(feeTotal), cents / 10)));
+        addStep(
+                request,
+                FEE_SERVICE,
+                prefix + "platform-",
+                0,
+                List.of(new Op.Add("fees", new Value.Int(feeTotal), cents / 10)));
         addStep(
                 request,
                 PRICE_SERVICE,
-                "listing-",
+                prefix + "listing-",
                 listing,
                 List.of(new Op.Put("last_price", new Value.Int(prices[listing]), new Value.Int(cents))));
         addStep(
                 request,
                 EMAIL_SERVICE,
-                "seller-",
+                prefix + "seller-",
                 seller,
                 List.of(new Op.Emit(request.id() + COMMANDS_PER_MILLI, "receipt", new byte[24], 0)));
-        balances[seller] += cents;
-        feeTotal += cents / 10;
-        prices[listing] = cents;
+        if (prefix.isEmpty()) {
+            balances[seller] += cents;
+            feeTotal += cents / 10;
+            prices[listing] = cents;
+        }
+    }
+
+    private void addAdjustment() {
+        RequestInfo request = createRequest("accountant");
+        int seller = extraRandom.nextInt(SELLER_COUNT);
+        addStep(
+                request,
+                BALANCE_SERVICE,
+                "seller-",
+                seller,
+                List.of(new Op.Add("balance", new Value.Int(balances[seller]++), 1)));
+        addStep(request, FEE_SERVICE, "platform-", 0, List.of(new Op.Add("fees", new Value.Int(feeTotal++), 1)));
     }
 
     private RequestInfo createRequest(String principal) {

@@ -29,6 +29,9 @@ import org.HdrHistogram.Histogram;
  * <pre>
  * TracerBenchmark DIRECTORY GROUP_COUNT COMMAND_COUNT FORGED_COUNT THREADS_PER_GROUP...
  * </pre>
+ *
+ * <p>The system properties {@code untouched} and {@code dirty} add that many commands after each settlement: on fields
+ * that the repair never touches, and on dirty fields.
  */
 public final class TracerBenchmark {
     private static final int FIRST_THREAD_ARGUMENT = 4;
@@ -36,6 +39,9 @@ public final class TracerBenchmark {
     private static final int TAIL_ROUND_COUNT = 51;
     /** The records of about 10 ms at peak load, in each group. */
     private static final int TAIL_ROUND_RECORDS = 1_000;
+
+    private static final int UNTOUCHED_COUNT = Integer.getInteger("untouched", 0);
+    private static final int DIRTY_COUNT = Integer.getInteger("dirty", 0);
 
     private final Topology topology;
     private final long commandCount;
@@ -55,8 +61,9 @@ public final class TracerBenchmark {
         int groupCount = Integer.parseInt(arguments[1]);
         TracerBenchmark benchmark =
                 new TracerBenchmark(groupCount, Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
-        Path directory = Files.createDirectories(
-                Path.of(arguments[0], String.join("-", arguments[1], arguments[2], arguments[3])));
+        Path directory = Files.createDirectories(Path.of(
+                arguments[0],
+                String.join("-", arguments[1], arguments[2], arguments[3], UNTOUCHED_COUNT + "-" + DIRTY_COUNT)));
         List<SegmentHistory> histories = IntStream.range(0, groupCount)
                 .parallel()
                 .mapToObj(group -> benchmark.openHistory(directory, group))
@@ -85,7 +92,7 @@ public final class TracerBenchmark {
             if (!exists) {
                 SyntheticHistory generator = new SyntheticHistory(topology, group, history::append);
                 generator.appendAttack(forgedCount);
-                generator.appendSettlements(commandCount);
+                generator.appendSettlements(commandCount, UNTOUCHED_COUNT, DIRTY_COUNT);
                 history.captureCheckpoint().writeTo(Files.createDirectories(checkpoint));
             }
             return history;
