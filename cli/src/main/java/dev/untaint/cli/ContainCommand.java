@@ -32,7 +32,7 @@ final class ContainCommand implements Callable<Integer> {
     CommandSpec command;
 
     @Mixin
-    RepairCommand.CommonOptions options;
+    ConnectionOptions options;
 
     @Option(names = "--principal", paramLabel = "NAME", description = "The caller to contain.")
     @Nullable String principal;
@@ -56,7 +56,7 @@ final class ContainCommand implements Callable<Integer> {
             throw new ParameterException(
                     command.commandLine(), "give --principal with at most one of --from and --lift");
         }
-        try (AdminClient admin = options.directory.createAdminClient()) {
+        try (AdminClient admin = options.createAdminClient()) {
             if (principal == null) {
                 printStatus(admin.get(PATH));
                 return ExitCode.OK;
@@ -102,7 +102,7 @@ final class ContainCommand implements Callable<Integer> {
     private void printStatus(JsonNode status) {
         PrintWriter out = command.commandLine().getOut();
         if (options.json) {
-            new JsonRepairPrinter(out).printLine(status);
+            options.printJson(status);
             return;
         }
         Table table = new Table("PRINCIPAL", "SINCE", "TAINTED REQUESTS");

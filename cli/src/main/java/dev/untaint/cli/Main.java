@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
-/** The {@code untaint} command. Its exit status is 0 on success, 1 on failure and 2 on a usage error. */
+/** The {@code untaint} command. Its exit status is 0, or 1 on failure, 2 on a usage error and 3 for a worklist. */
 @Command(
         name = "untaint",
         description = "Undoes malicious requests, and all they contaminated, across live services.",
@@ -22,7 +22,10 @@ import picocli.CommandLine.ScopeType;
             BenchAgentCommand.class,
             ClusterCommand.class,
             ContainCommand.class,
+            FindCommand.class,
             RepairCommand.class,
+            TokenCommand.class,
+            AuditCommand.class,
             TlsCommand.class,
             RunNodeCommand.class
         })

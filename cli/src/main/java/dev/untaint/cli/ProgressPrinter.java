@@ -4,6 +4,7 @@ import dev.untaint.client.RepairStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import tools.jackson.databind.JsonNode;
 
 /** Prints a line when a repair changes state, and at an interval while it stays in one. */
 final class ProgressPrinter {
@@ -24,7 +25,19 @@ final class ProgressPrinter {
         lastState = status.getState();
         nextTime = Instant.now().plus(INTERVAL);
         String blockers = status.getBlockedOn().isEmpty() ? "" : " on " + String.join(", ", status.getBlockedOn());
-        out.println(TerminalText.escape("Repair %s: %s%s, %,d tainted requests"
-                .formatted(status.getId(), lastState, blockers, status.getTaintedRequests())));
+        out.println(TerminalText.escape("Repair %s: %s%s, %,d tainted requests%s"
+                .formatted(
+                        status.getId(), lastState, blockers, status.getTaintedRequests(), describeProgress(status))));
+    }
+
+    private static String describeProgress(RepairStatus status) {
+        JsonNode progress = status.json().path("progress");
+        if (status.isDone() || !progress.hasNonNull("fraction")) {
+            return "";
+        }
+        String percent = ", %.0f%%".formatted(100 * progress.path("fraction").asDouble());
+        return progress.hasNonNull("remaining_seconds")
+                ? percent + ", about " + progress.path("remaining_seconds") + " s left in this state"
+                : percent;
     }
 }

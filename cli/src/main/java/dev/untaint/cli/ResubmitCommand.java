@@ -34,7 +34,6 @@ import tools.jackson.databind.JsonNode;
             "Exits with status 3 if a request failed, met a write conflict or changed an effect."
         })
 final class ResubmitCommand implements Callable<Integer> {
-    private static final int FOLLOW_UP_STATUS = 3;
     private static final int MAX_LISTED_ROWS = 20;
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
@@ -53,7 +52,7 @@ final class ResubmitCommand implements Callable<Integer> {
     CommandSpec command;
 
     @Mixin
-    RepairCommand.CommonOptions options;
+    ConnectionOptions options;
 
     @Parameters(paramLabel = "ID")
     String id;
@@ -87,7 +86,7 @@ final class ResubmitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         String path = AdminClient.getResubmissionPath(id);
-        try (AdminClient admin = options.directory.createAdminClient()) {
+        try (AdminClient admin = options.createAdminClient()) {
             JsonNode status = statusOnly ? admin.get(path) : admin.post(path, createBody());
             boolean waits =
                     !statusOnly && !noWait && status.path("requests_per_second").asInt() > 0;
@@ -95,7 +94,7 @@ final class ResubmitCommand implements Callable<Integer> {
                 status = admin.awaitResubmission(id, this::printProgress);
             }
             PrintWriter out = command.commandLine().getOut();
-            Consumer<JsonNode> printLine = options.json ? new JsonRepairPrinter(out)::printLine : _ -> {};
+            Consumer<JsonNode> printLine = options.json ? options::printJson : _ -> {};
             printLine.accept(status);
             if ((waits || statusOnly) && !status.path("state").asString().equals("not_started")) {
                 admin.forEachLine(path + "/requests", printLine.andThen(this::countRow));
@@ -105,7 +104,7 @@ final class ResubmitCommand implements Callable<Integer> {
             if (!options.json) {
                 printSummary(out, status);
             }
-            return followUpCount > 0 ? FOLLOW_UP_STATUS : ExitCode.OK;
+            return followUpCount > 0 ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
         }
     }
 

@@ -2,25 +2,22 @@ package dev.untaint.cli;
 
 import dev.untaint.client.Selector;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that select commands. A command must satisfy all that are given. */
+/** The options that select commands. A command must satisfy all that are given, and no exclusion. */
 final class SelectorOptions {
-    @Option(names = "--principal", paramLabel = "NAME", description = "The caller whose commands are undone.")
-    @Nullable String principal;
+    @Mixin
+    RequestTerms terms;
 
-    @Option(
-            names = "--from",
-            paramLabel = "TIME",
-            converter = TimeConverter.class,
-            description = "Such as 2027-01-07T10:00:00Z, '2027-01-07 10:00 Europe/Paris' or '5h ago'.")
-    @Nullable Instant from;
+    @Option(names = "--request-id", paramLabel = "ID", split = ",", description = "Repeatable.")
+    List<String> requestIds = new ArrayList<>();
 
-    @Option(names = "--to", paramLabel = "TIME", converter = TimeConverter.class, description = "Default: now.")
-    @Nullable Instant to;
+    @Option(names = "--trace-id", paramLabel = "ID", split = ",", description = "Repeatable.")
+    List<String> traceIds = new ArrayList<>();
 
     @Option(
             names = "--ids-file",
@@ -28,17 +25,46 @@ final class SelectorOptions {
             description = "One request id per line, or CSV with a request_id or trace_id column.")
     @Nullable Path idsFile;
 
+    @Option(
+            names = "--exclude-request-id",
+            paramLabel = "ID",
+            split = ",",
+            description = "Keeps a request and its child requests. Repeatable.")
+    List<String> excludedRequestIds = new ArrayList<>();
+
+    @Option(names = "--exclude-trace-id", paramLabel = "ID", split = ",", description = "Repeatable.")
+    List<String> excludedTraceIds = new ArrayList<>();
+
+    @Option(names = "--exclude-handler", paramLabel = "SERVICE/HANDLER", description = "Repeatable.")
+    List<String> excludedHandlers = new ArrayList<>();
+
+    @Option(names = "--exclude-file", paramLabel = "FILE", description = "Ids to exclude, as for --ids-file.")
+    @Nullable Path excludeFile;
+
+    /** Call it once. */
     Selector toSelector() {
-        if (idsFile == null) {
-            if (principal == null) {
-                throw new IllegalArgumentException("select commands with --principal or --ids-file");
-            }
-            return new Selector(principal, from, to, null, null);
+        addIds(idsFile, requestIds, traceIds);
+        addIds(excludeFile, excludedRequestIds, excludedTraceIds);
+        if (terms.principal == null && requestIds.isEmpty() && traceIds.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "select commands with --principal, --ids-file, --request-id or --trace-id");
         }
-        IdsFile file = IdsFile.read(idsFile);
-        List<String> ids = file.ids();
-        return file.holdsTraceIds()
-                ? new Selector(principal, from, to, null, ids)
-                : new Selector(principal, from, to, ids, null);
+        boolean excluding = !excludedRequestIds.isEmpty() || !excludedTraceIds.isEmpty() || !excludedHandlers.isEmpty();
+        return new Selector(
+                terms.principal,
+                terms.from,
+                terms.to,
+                requestIds.isEmpty() ? null : requestIds,
+                traceIds.isEmpty() ? null : traceIds,
+                terms.service,
+                terms.handler,
+                excluding ? new Selector.Exclusions(excludedRequestIds, excludedTraceIds, excludedHandlers) : null);
+    }
+
+    private static void addIds(@Nullable Path path, List<String> requestIds, List<String> traceIds) {
+        if (path != null) {
+            IdsFile file = IdsFile.read(path);
+            (file.holdsTraceIds() ? traceIds : requestIds).addAll(file.ids());
+        }
     }
 }

@@ -4,10 +4,13 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
 
 /** Rows of escaped cells in aligned columns. A long cell is truncated. */
 final class Table {
-    private static final int MAX_CELL_CHARS = 60;
+    private static final int MAX_CELL_CHARS = 100;
+    private static final List<String> VALUE_COLUMNS = List.of("before", "after", "payload");
 
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] widths;
@@ -15,6 +18,25 @@ final class Table {
     Table(String... headings) {
         widths = new int[headings.length];
         addRow((Object[]) headings);
+    }
+
+    /** Returns a table of the members of {@code rows} that {@code columns} name, by paths such as {@code a/b}. */
+    static Table of(Iterable<JsonNode> rows, String... columns) {
+        Table table = new Table(Arrays.stream(columns)
+                .map(column -> column.replace('/', ' ').toUpperCase(Locale.ROOT))
+                .toArray(String[]::new));
+        rows.forEach(row -> table.addRow(
+                Arrays.stream(columns).map(column -> formatMember(row, column)).toArray()));
+        return table;
+    }
+
+    /** A field's value stays JSON, so that the string "1" differs from the number. */
+    private static String formatMember(JsonNode row, String column) {
+        JsonNode member = row.at("/" + column);
+        if (VALUE_COLUMNS.contains(column)) {
+            return StepText.formatValue(member);
+        }
+        return member.isNull() || member.isMissingNode() ? "-" : member.asString(member.toString());
     }
 
     void addRow(Object... cells) {
@@ -39,7 +61,7 @@ final class Table {
     }
 
     private static String formatCell(Object cell) {
-        String text = TerminalText.escape(cell.toString());
+        String text = TerminalText.escape(cell.toString()).replace("\t", "\\t");
         return text.length() <= MAX_CELL_CHARS ? text : text.substring(0, MAX_CELL_CHARS - 3) + "...";
     }
 }

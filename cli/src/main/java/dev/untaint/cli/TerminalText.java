@@ -1,5 +1,6 @@
 package dev.untaint.cli;
 
+import java.io.PrintWriter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -10,6 +11,11 @@ final class TerminalText {
     private static final Pattern UNSAFE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\t]]");
 
     private TerminalText() {}
+
+    /** Prints one escaped line, indented by {@code depth} levels. */
+    static void printLine(PrintWriter out, int depth, String text) {
+        out.println("  ".repeat(depth) + escape(text));
+    }
 
     /** Replaces each unsafe character with its JSON escape sequence, so one line of JSON stays valid. */
     static String escape(String text) {

@@ -24,6 +24,8 @@ class IdsFileTest {
                 "\n r1 \r\n\r\nr2\r\nr1\r\n",
                 "\ufeffrequest_id\r\nr1\r\nr2\r\n",
                 "note,Request ID,trace_id\n\"a, \"\"b\"\"\nc\",r1,t1\n,\"r2\",t2\n,,\n",
+                "Security export, January\n\ntime;request.id\n1;=\"R1\"\ntime;request.id\n2;'r2\u00a0\n",
+                "note|request_id\rx|r1\ry|\u200br2\r",
                 "sep=;\n\"note, long\";requestId\n1,5;r1\n2,5;r2\n",
                 "note\trequest-id\n\tr1\nx\tr2\n"
             })
@@ -40,7 +42,17 @@ class IdsFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "request_id\n", "user,order\n1,2\n", "note,request_id\nx,\n", "request_id\n\"r1\n"})
+    @ValueSource(
+            strings = {
+                "",
+                "request_id\n",
+                "user,order\n1,2\n",
+                "note,request_id\nx,\n",
+                "request_id,Request ID\nr1,r2\n",
+                "note,request_id\na,b,r1\n",
+                "PK\0\0",
+                "request_id\n\"r1\n"
+            })
     void refusesAFileWithoutUsableIds(String text) throws IOException {
         Path file = Files.writeString(directory.resolve("ids"), text);
 

@@ -30,7 +30,8 @@ import tools.jackson.databind.JsonNode;
  * A client of the admin API. Thread-safe.
  *
  * <p>A call that gets 503 or no response is sent to the next admin URL, until the retry timeout. That is safe because
- * every call is idempotent. A list that breaks off midway is not retried, since its consumer has seen a part of it.
+ * a repeated call changes nothing more. A 202 is polled without a timeout.
+ * A list that breaks off midway is not retried, since its consumer has seen a part of it.
  * Any failure is an {@link ApiException}.
  */
 public final class AdminClient implements AutoCloseable {
@@ -40,6 +41,7 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration LIST_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_SUMMARY_FAILURES = 30;
 
     private final HttpClient http;
     private final AtomicInteger urlIndex = new AtomicInteger();
@@ -66,14 +68,27 @@ public final class AdminClient implements AutoCloseable {
         this.retryTimeout = retryTimeout;
     }
 
+    public AdminClient(ClusterFile cluster, String token) {
+        this(cluster, token, DEFAULT_RETRY_TIMEOUT);
+    }
+
     public AdminClient(ClusterFile cluster) {
-        this(cluster, cluster.readAdminToken(), DEFAULT_RETRY_TIMEOUT);
+        this(cluster, cluster.readAdminToken());
+    }
+
+    /** Returns how many commands {@code selector} matches, and which of its ids are unknown. */
+    public JsonNode checkSelection(Selector selector) throws InterruptedException {
+        return call("POST", "/v1/selections", Map.of("selector", selector), LIST_TIMEOUT);
     }
 
     /** Returns the id of a new repair. Without {@code apply} it stops at {@code planned} and changes nothing. */
     public String createRepair(Selector selector, boolean apply) throws InterruptedException {
         String idempotencyKey = UUID.randomUUID().toString();
-        return post("/v1/repairs", Map.of("selector", selector, "apply", apply, "idempotency_key", idempotencyKey))
+        return call(
+                        "POST",
+                        "/v1/repairs",
+                        Map.of("selector", selector, "apply", apply, "idempotency_key", idempotencyKey),
+                        selector.needsResolution() ? LIST_TIMEOUT : CALL_TIMEOUT)
                 .path("id")
                 .asString();
     }
@@ -82,8 +97,39 @@ public final class AdminClient implements AutoCloseable {
         return new RepairStatus(get(getRepairPath(id)));
     }
 
+    /** Applies a plan with the default bound. */
     public void applyRepair(String id) throws InterruptedException {
-        post(getRepairPath(id) + "/apply", Map.of());
+        applyRepair(id, ApplyBound.DEFAULT);
+    }
+
+    /** A closure that outgrows {@code bound} does not commit, and the repair is {@code planned} again. */
+    public void applyRepair(String id, ApplyBound bound) throws InterruptedException {
+        post(getRepairPath(id) + "/apply", bound);
+    }
+
+    /** Has the server compute the summary and the pages of a repair again. */
+    public void refreshSummary(String id) throws InterruptedException {
+        get(getRepairPath(id) + "/summary?refresh=true");
+    }
+
+    /** Waits for {@code requests}, {@code changes} or {@code exposed} of the summary, and returns that section. */
+    public JsonNode awaitSummarySection(String id, String section) throws InterruptedException {
+        for (int failureCount = 0; ; Thread.sleep(RETRY_INTERVAL)) {
+            JsonNode summary = get(getRepairPath(id) + "/summary");
+            if (summary.hasNonNull(section)) {
+                return summary.path(section);
+            }
+            if (summary.hasNonNull("error") && ++failureCount == MAX_SUMMARY_FAILURES) {
+                throw new ApiException(
+                        HttpURLConnection.HTTP_UNAVAILABLE,
+                        summary.path("error").asString());
+            }
+        }
+    }
+
+    /** Returns the counts of the effects of a finished repair that need a person. */
+    public JsonNode getWorklistSummary(String id) throws InterruptedException {
+        return get(getRepairPath(id) + "/worklist/summary");
     }
 
     public void cancelRepair(String id) throws InterruptedException {
@@ -167,11 +213,15 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public JsonNode get(String path) throws InterruptedException {
-        return call(path, null);
+        return call("GET", path, null, CALL_TIMEOUT);
     }
 
     public JsonNode post(String path, Object body) throws InterruptedException {
-        return call(path, Json.MAPPER.writeValueAsString(body));
+        return call("POST", path, body, CALL_TIMEOUT);
+    }
+
+    public void delete(String path) throws InterruptedException {
+        call("DELETE", path, null, CALL_TIMEOUT);
     }
 
     /** Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. */
@@ -196,7 +246,12 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the bytes of a JSON Lines list, for a caller with its own parser. The caller closes the stream. */
     public InputStream openList(String path) throws InterruptedException {
-        return send(path, null, LIST_TIMEOUT);
+        return openListResponse(path).body();
+    }
+
+    /** As {@link #openList}, with the headers. */
+    public HttpResponse<InputStream> openListResponse(String path) throws InterruptedException {
+        return send("GET", path, null, LIST_TIMEOUT);
     }
 
     @Override
@@ -204,24 +259,28 @@ public final class AdminClient implements AutoCloseable {
         http.shutdownNow();
     }
 
-    private JsonNode call(String path, @Nullable String body) throws InterruptedException {
-        try (InputStream response = send(path, body, CALL_TIMEOUT)) {
+    private JsonNode call(String method, String path, @Nullable Object body, Duration timeout)
+            throws InterruptedException {
+        try (InputStream response = send(method, path, body, timeout).body()) {
             return Json.MAPPER.readTree(response.readAllBytes());
         } catch (IOException e) {
             throw new ApiException("the response to " + path + " is incomplete", e);
         }
     }
 
-    private InputStream send(String path, @Nullable String body, Duration timeout) throws InterruptedException {
+    private HttpResponse<InputStream> send(String method, String path, @Nullable Object body, Duration timeout)
+            throws InterruptedException {
         Instant deadline = Instant.now().plus(retryTimeout);
         while (true) {
             int index = urlIndex.get();
             try {
-                return sendOnce(urls.get(index).resolve(path), body, timeout);
+                return sendOnce(method, urls.get(index).resolve(path), body, timeout);
             } catch (ApiException e) {
                 boolean retriable = e.getStatus() == ApiException.NO_RESPONSE
                         || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
-                if (!retriable || Instant.now().isAfter(deadline)) {
+                if (e.getStatus() == HttpURLConnection.HTTP_ACCEPTED) {
+                    deadline = Instant.now().plus(retryTimeout); // The server is computing the result.
+                } else if (!retriable || Instant.now().isAfter(deadline)) {
                     throw e;
                 }
             }
@@ -230,16 +289,20 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    private InputStream sendOnce(URI url, @Nullable String body, Duration timeout) throws InterruptedException {
+    private HttpResponse<InputStream> sendOnce(String method, URI url, @Nullable Object body, Duration timeout)
+            throws InterruptedException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
-        if (body != null) {
-            request.header("Content-Type", "application/json").POST(BodyPublishers.ofString(body));
+        if (body == null) {
+            request.method(method, BodyPublishers.noBody());
+        } else {
+            request.header("Content-Type", "application/json")
+                    .method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
         }
         try {
             HttpResponse<InputStream> response = http.send(request.build(), BodyHandlers.ofInputStream());
             if (response.statusCode() == HttpURLConnection.HTTP_OK) {
-                return response.body();
+                return response;
             }
             try (InputStream error = response.body()) {
                 throw new ApiException(response.statusCode(), new String(error.readAllBytes(), UTF_8));

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 
 /** Builds URL paths from arbitrary text. */
-final class UrlPaths {
+public final class UrlPaths {
     private UrlPaths() {}
 
     /** Percent-encodes one segment. Dots are encoded too, or the segment {@code ..} would be normalized away. */
-    static String encodeSegment(String text) {
+    public static String encodeSegment(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
     }
 }

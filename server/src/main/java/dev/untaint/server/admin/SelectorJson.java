@@ -134,7 +134,9 @@ record SelectorJson(
     private static long parseCommandId(String name, String text) {
         long id = Ids.parseRequestId(text);
         if (id == Ids.NONE) {
-            String kind = TraceId.parse(text) != null ? "a trace id; use trace_ids" : "not a request id";
+            String kind = TraceId.parse(text) != null
+                    ? "a trace id; use trace_ids, or a CSV column named trace_id"
+                    : "not a request id";
             throw ApiException.createInvalid("selector." + name + " has " + text + ", which is " + kind);
         }
         if (Ids.isQuery(id)) {

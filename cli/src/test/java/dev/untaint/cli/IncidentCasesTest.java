@@ -1,0 +1,162 @@
+package dev.untaint.cli;
+
+import static dev.untaint.cli.MarketplaceCluster.ADJUST;
+import static dev.untaint.cli.MarketplaceCluster.GET_BALANCE;
+import static dev.untaint.cli.MarketplaceCluster.GET_RATE;
+import static dev.untaint.cli.MarketplaceCluster.SETTLE;
+import static dev.untaint.cli.MarketplaceCluster.SET_RATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Failures that users of other undo tools have reported, through the command line. */
+class IncidentCasesTest {
+    private static final int CLIENT_COUNT = 20;
+
+    @TempDir
+    static Path directory;
+
+    private static MarketplaceCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws InterruptedException {
+        cluster = new MarketplaceCluster(directory.resolve("cluster"), Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void saysThatASelectorMatchesNothingOrReachesPastTheRetention() throws Exception {
+        cluster.call("old-attacker", SET_RATE, "old", 9L);
+
+        assertThat(cluster.run("repair plan", "--principal", "nobody").requireFailure())
+                .contains("matched no command");
+        assertThat(cluster.run("find requests", "--principal", "nobody").requireFailure())
+                .contains("no command matches");
+        assertThat(cluster.run("repair plan", "--principal", "old-attacker", "--from", "31 days ago")
+                        .requireFailure())
+                .contains("cancelled", "retention");
+        assertThat(cluster.run(
+                                "repair plan",
+                                "--principal",
+                                "old-attacker",
+                                "--from",
+                                "31 days ago",
+                                "--handler",
+                                "set_rate")
+                        .requireFailure())
+                .contains("retention");
+    }
+
+    @Test
+    void namesTheKeyAndTheRuleOfASpentBalance() throws Exception {
+        for (String key : List.of("spent", "unspent")) {
+            cluster.call("owner", ADJUST, key, 10L);
+            cluster.call("forger", ADJUST, key, 100L);
+        }
+        cluster.call("owner", ADJUST, "spent", -80L);
+
+        assertThat(cluster.run("repair plan", "--principal", "forger").requireSuccess())
+                .containsPattern("ledger +spent +balance +30 +-70\n")
+                .containsPattern("ledger +spent +balance is not negative\n")
+                .doesNotContainPattern("unspent +balance is not");
+        String id = cluster.plan("--principal", "forger");
+        cluster.run("repair apply", id).requireSuccess();
+        assertThat(cluster.runForJson("repair export", id, "violations"))
+                .map(row -> row.path("key").asString())
+                .containsExactly("spent");
+    }
+
+    @Test
+    void finishesASpreadsheetOfIdsWithoutTheTerminalOrTheCoordinator() throws Exception {
+        cluster.call("owner", ADJUST, "bulk-0", 7L);
+        StringBuffer export = new StringBuffer("\ufeffSuspicious requests\r\n\r\nAmount;Request ID\r\n");
+        List<Callable<String>> clients = IntStream.range(0, CLIENT_COUNT)
+                .<Callable<String>>mapToObj(client -> () -> {
+                    for (int count = 0; count < 6_000 / CLIENT_COUNT; count++) {
+                        export.append("1,00;" + cluster.call("bulk", ADJUST, "bulk-" + client, 1L) + "\r\n");
+                    }
+                    return "";
+                })
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(executor.invokeAll(clients)).allMatch(future -> future.state() == Future.State.SUCCESS);
+        }
+        String id = cluster.plan("--ids-file", Files.writeString(directory.resolve("export.csv"), export));
+        Path token = Files.writeString(
+                directory.resolve("token"),
+                cluster.run("token create", "carol", "--role", "operator").requireSuccess());
+        String coordinator = cluster.nodes
+                .getAdminClient()
+                .getClusterStatus()
+                .path("coordinator")
+                .asString();
+
+        // The shard that is down keeps the repair from finishing before the coordinator stops.
+        cluster.nodes.getNodes().stopNode("ledger-0");
+        cluster.run("repair apply", "--no-wait", "--token-file", token, id).requireSuccess();
+        cluster.nodes.getNodes().stopNode(coordinator);
+        cluster.nodes.getNodes().startNode("ledger-0");
+
+        assertThat(cluster.run("repair status", "--wait", "--token-file", token, id)
+                        .requireSuccess())
+                .containsPattern("State +done")
+                .containsPattern("Marked requests +6,000");
+        assertThat(cluster.run("audit", "--actor", "carol").requireSuccess()).contains("repair.apply");
+        cluster.nodes.getNodes().up();
+        assertThat(cluster.query("owner", GET_BALANCE, "bulk-0")).isEqualTo(7);
+    }
+
+    @Test
+    void refusesTheWrongKindOfIdByName() throws Exception {
+        String queryId = cluster.nodes
+                .getServiceClient()
+                .call("viewer", "sellers", "a", "get_rate", null)
+                .getRequestId();
+        Map<String, String> problemsById = Map.of(
+                "4bf92f3577b34da6a3ce929d0e0e4736", "a trace id", "seller-17", "not a request id", queryId, "a query");
+
+        for (Map.Entry<String, String> entry : problemsById.entrySet()) {
+            Path file = Files.writeString(directory.resolve("wrong.csv"), "request_id\n" + entry.getKey() + "\n");
+            assertThat(cluster.run("repair plan", "--ids-file", file).requireFailure())
+                    .contains(entry.getKey(), entry.getValue());
+        }
+    }
+
+    @Test
+    void doesNotCommitAPlanThatHasOutgrownItsReview() throws Exception {
+        cluster.call("spreader", SET_RATE, "hot", 50L);
+        String id = cluster.plan("--principal", "spreader");
+        for (int count = 0; count < 60; count++) {
+            cluster.call("buyer", SETTLE, "hot", 1L);
+        }
+        cluster.nodes.awaitQuiescence();
+
+        assertThat(cluster.run("repair apply", id).requireFailure())
+                .contains("has 121 requests, and at most 101 were approved");
+        assertThat(cluster.query("buyer", GET_RATE, "hot")).isEqualTo(50);
+        assertThat(cluster.run("repair preview", id).err()).contains("--reviewed 121 " + id);
+        assertThat(cluster.run("repair apply", id, "--reviewed", 100, "--margin", 5)
+                        .requireFailure())
+                .contains("at most 105");
+        assertThat(cluster.run("repair apply", id, "--reviewed", 121, "--margin", 0)
+                        .exitStatus())
+                .isEqualTo(3);
+        assertThat(cluster.query("buyer", GET_RATE, "hot")).isEqualTo(1);
+    }
+}
