@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class RepairCommand {
     private static final int MAX_NAMED_IDS = 100;
 
-    /** How far the closure may outgrow the reviewed plan. The server has the defaults, and refuses a mix. */
+    /** How far the closure may outgrow the reviewed plan. The server refuses a mix of bounds. */
     static final class BoundOptions {
         @Option(
                 names = "--reviewed",
@@ -42,6 +42,19 @@ final class RepairCommand {
 
         @Option(names = "--unbounded", description = "Commits a closure of any size.")
         boolean unbounded;
+
+        ApplyBound toApplyBound(RepairStatus status) {
+            Long reviewed = reviewedRequests;
+            if (reviewed == null && maxTaintedRequests == null && !unbounded) {
+                JsonNode planned = status.json().path("planned_requests");
+                if (!planned.isNumber() && !status.isCancelled()) {
+                    throw new IllegalArgumentException("repair " + status.getId()
+                            + " has no plan to review yet; wait for it with: untaint repair status --wait");
+                }
+                reviewed = planned.asLong(0);
+            }
+            return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded);
+        }
     }
 
     @Command(name = "plan", description = "Traces the selected commands and prints the plan. Changes nothing.")
@@ -82,10 +95,7 @@ final class RepairCommand {
             @Parameters(paramLabel = "ID") String id)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
-            admin.applyRepair(
-                    id,
-                    new ApplyBound(
-                            bound.reviewedRequests, bound.marginPercent, bound.maxTaintedRequests, bound.unbounded));
+            admin.applyRepair(id, bound.toApplyBound(admin.getRepair(id)));
             RepairStatus status = awaitWithProgress(options, admin, id, polled -> noWait || polled.isPlanned());
             StatusPrinter.printStatus(options, status);
             if (status.isPlanned()) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -41,26 +42,28 @@ class IncidentCasesTest {
     }
 
     @Test
-    void saysThatASelectorMatchesNothingOrReachesPastTheRetention() throws Exception {
-        cluster.call("old-attacker", SET_RATE, "old", 9L);
-
+    void saysThatASelectorMatchesNothing() {
         assertThat(cluster.run("repair plan", "--principal", "nobody").requireFailure())
                 .contains("matched no command");
         assertThat(cluster.run("find requests", "--principal", "nobody").requireFailure())
                 .contains("no command matches");
-        assertThat(cluster.run("repair plan", "--principal", "old-attacker", "--from", "31 days ago")
-                        .requireFailure())
-                .contains("cancelled", "retention");
-        assertThat(cluster.run(
-                                "repair plan",
-                                "--principal",
-                                "old-attacker",
-                                "--from",
-                                "31 days ago",
-                                "--handler",
-                                "set_rate")
-                        .requireFailure())
-                .contains("retention");
+    }
+
+    @Test
+    void saysThatASelectorReachesPastTheRetention() throws Exception {
+        try (var forgetful = new MarketplaceCluster(directory.resolve("short"), Map.of("retention_seconds", 1))) {
+            String id = forgetful.call("attacker", SET_RATE, "old", 9L);
+            Thread.sleep(Duration.ofSeconds(2));
+
+            for (String selector : List.of(
+                    "--principal attacker",
+                    "--principal attacker --handler set_rate",
+                    "--request-id " + id,
+                    "--request-id " + id + " --service sellers")) {
+                assertThat(forgetful.run("repair plan " + selector).requireFailure())
+                        .contains("past retention", "the oldest time that the history covers");
+            }
+        }
     }
 
     @Test

@@ -165,9 +165,9 @@ class IncidentWorkflowTest {
                 "repair plan --principal x",
                 "token list",
                 "token create eve --role operator",
-                "repair sign-off --all --note x " + id)) {
+                "token revoke bob")) {
             assertThat(cluster.run(command, "--token-file", bob).requireFailure())
-                    .containsAnyOf("HTTP 403", "no worklist");
+                    .contains("HTTP 403");
         }
         assertThat(cluster.run("token list").requireSuccess())
                 .containsPattern("bob +viewer")

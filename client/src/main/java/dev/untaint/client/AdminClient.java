@@ -97,9 +97,9 @@ public final class AdminClient implements AutoCloseable {
         return new RepairStatus(get(getRepairPath(id)));
     }
 
-    /** Applies a plan with the default bound. */
+    /** Applies a plan however its closure has grown. */
     public void applyRepair(String id) throws InterruptedException {
-        applyRepair(id, ApplyBound.DEFAULT);
+        applyRepair(id, ApplyBound.NONE);
     }
 
     /** A closure that outgrows {@code bound} does not commit, and the repair is {@code planned} again. */

@@ -8,6 +8,5 @@ public record ApplyBound(
         @Nullable Double marginPercent,
         @Nullable Long maxTaintedRequests,
         boolean unbounded) {
-    /** The size of the first plan, with the server's margin. */
-    public static final ApplyBound DEFAULT = new ApplyBound(null, null, null, false);
+    public static final ApplyBound NONE = new ApplyBound(null, null, null, false);
 }

@@ -11,7 +11,7 @@ record ApplyBound(
         @Nullable Double marginPercent,
         @Nullable Long maxTaintedRequests,
         boolean unbounded) {
-    static final ApplyBound DEFAULT = new ApplyBound(null, null, null, false);
+    static final ApplyBound NONE = new ApplyBound(null, null, null, false);
 
     private static final double DEFAULT_MARGIN_PERCENT = 10;
 
@@ -21,7 +21,7 @@ record ApplyBound(
     /** Returns the bound for {@code repair}, which is {@link Long#MAX_VALUE} if there is none. */
     long computeMaxTaintedRequests(Repair repair) {
         validate();
-        if (unbounded) {
+        if (unbounded || equals(NONE)) {
             return Long.MAX_VALUE;
         }
         if (maxTaintedRequests != null) {
@@ -29,7 +29,7 @@ record ApplyBound(
         }
         Repair.Plan plan = repair.plan();
         if (reviewedRequests == null && plan == null) {
-            return Long.MAX_VALUE; // Nobody can have reviewed it, as when a repair is created with `apply`.
+            throw ApiException.createConflict("repair " + repair.id() + " has no plan yet to add margin_percent to");
         }
         long reviewed = reviewedRequests != null
                 ? reviewedRequests

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
@@ -15,6 +16,7 @@ import java.util.Objects;
 final class LookupEndpoints {
     static final String MATCHES_PATH = AccessControl.INTERNAL_PATH + "matches";
     static final String STEPS_PATH = AccessControl.INTERNAL_PATH + "steps";
+    static final String HAS_OLDER_PATH = AccessControl.INTERNAL_PATH + "has-older-records";
     static final int MAX_REQUEST_STEPS = 1_000;
 
     private final AdminServices services;
@@ -27,6 +29,14 @@ final class LookupEndpoints {
         Routing routing = services.routing();
         routes.post(MATCHES_PATH, routing.onGroup(routing.asGroupList(this::prepareMatches)));
         routes.post(STEPS_PATH, routing.onGroup(routing.asGroupList(this::prepareSteps)));
+        routes.get(HAS_OLDER_PATH, routing.onGroup(this::checkOlderRecords));
+    }
+
+    /** Answers whether the group has, or had, records from before a time. */
+    private void checkOlderRecords(Context context) {
+        History history = GroupHistory.open(services).getHistory();
+        long timeMillis = Parameters.parseCount("time_millis", Parameters.require(context, "time_millis"));
+        Json.respond(context, history.getStartOffset() > 0 || history.findFirstOffset(timeMillis) > 0);
     }
 
     /** Lists the requests that match a selector, each at least once, and once with its root call if that is here. */

@@ -117,7 +117,7 @@ final class RepairEndpoints {
 
     private void applyRepair(Context context) {
         ApplyBound bound =
-                context.bodyAsBytes().length == 0 ? ApplyBound.DEFAULT : Json.readBody(context, ApplyBound.class);
+                context.bodyAsBytes().length == 0 ? ApplyBound.NONE : Json.readBody(context, ApplyBound.class);
         Repair repair = findStatus(context).repair();
         long maxTainted = bound.computeMaxTaintedRequests(repair);
         local.submit(

@@ -3,6 +3,7 @@ package dev.untaint.server.admin;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Selector;
+import io.javalin.http.HttpStatus;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -72,6 +73,9 @@ final class SelectorResolver {
     Resolution resolve(SelectorJson terms, long nowMillis) throws InterruptedException {
         Selector base = terms.toSelector(nowMillis);
         services.checkService(terms.service());
+        long retainedFromMillis =
+                Math.max(0, nowMillis - services.replicas().getContext().retentionMillis());
+        checkRetention(base, retainedFromMillis);
         Thread.sleep(Math.clamp(base.toMillis() + DURABILITY_DELAY_MILLIS - nowMillis, 0, DURABILITY_DELAY_MILLIS));
         Map<Long, Request> candidates =
                 base.fromMillis() > base.toMillis() ? Map.of() : findRequests(terms.withoutCriteria(base.toMillis()));
@@ -86,7 +90,6 @@ final class SelectorResolver {
                 .toArray();
         List<String> unknownRequestIds = findUnknownRequestIds(terms.requestIds(), candidates);
         // The tracer refuses an id that has expired, so those must not vanish from the selector.
-        long retainedFromMillis = nowMillis - services.replicas().getContext().retentionMillis();
         LongStream expiredIds = unknownRequestIds.stream()
                 .mapToLong(Ids::parseRequestId)
                 .filter(id -> Ids.getTimeMillis(id) < retainedFromMillis);
@@ -104,6 +107,22 @@ final class SelectorResolver {
                         matches.size() - (long) markedIds.length,
                         unknownRequestIds,
                         findUnknownTraceIds(terms.traceIds(), candidates)));
+    }
+
+    /** The tracer would refuse such a selector, but cannot tell from the ids that are found in what is left. */
+    private void checkRetention(Selector base, long retainedFromMillis) throws InterruptedException {
+        String target = LookupEndpoints.HAS_OLDER_PATH + "?time_millis=" + retainedFromMillis;
+        if (base.requestIds() == null
+                && base.fromMillis() < retainedFromMillis
+                && services.groups()
+                        .getFromAll(target, Boolean.class, LeaderClient.LONG_TIMEOUT)
+                        .contains(true)) {
+            throw new ApiException(
+                    HttpStatus.GONE,
+                    "expired",
+                    "the selector reaches back past retention: the oldest time that the history covers is "
+                            + Json.formatTime(retainedFromMillis) + "; set `from` to a later time");
+        }
     }
 
     private Map<Long, Request> findRequests(SelectorJson selector) throws InterruptedException {
