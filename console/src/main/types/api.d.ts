@@ -26,7 +26,7 @@ declare namespace Api {
     handler: string | null;
   }
   interface RequestDetails extends Request {
-    input: Value;
+    input: unknown;
     outcome: string | null;
     steps: Step[];
     truncated: boolean;
@@ -49,7 +49,7 @@ declare namespace Api {
     key?: string;
     handler?: string;
     type?: string;
-    payload?: Value;
+    payload?: unknown;
   }
   interface Step extends Request {
     type: "step";
@@ -160,7 +160,7 @@ declare namespace Api {
     request_id: string;
     service: string;
     type: string;
-    payload: Value;
+    payload: unknown;
     status: string;
   }
   interface WorklistItem extends Effect {
@@ -218,7 +218,7 @@ declare namespace Api {
     kind: string;
     field: string | null;
     type: string | null;
-    payload: Value;
+    payload: unknown;
   }
   interface AuditEntry {
     time: string;

@@ -175,11 +175,14 @@ describe("the console", () => {
     assert.equal((await operator.readTable("Changes"))[0][3], String(LARGE_INTEGER));
     await operator.fillField("Key", HOSTILE_KEY);
     await operator.clickButton("Filter");
-    const expectedRow = ["seller", DISPLAYED_KEY, "address", `"${HOSTILE_TEXT}"`, "absent", "Explain"];
+    const expectedRow = ["seller", DISPLAYED_KEY, "address", JSON.stringify(HOSTILE_TEXT), "absent", "Explain"];
     assert.deepEqual(await operator.readTable("Changes"), [expectedRow]);
     assert.match(await operator.downloadFile(operator.getButton("Export CSV")), /^"?seller"?,"?'=1\+1 <script>/m);
     await operator.clickLink(DISPLAYED_KEY);
-    assert.equal((await operator.readTable("Steps and repairs"))[0][4], `writeaddress absent → "${HOSTILE_TEXT}"`);
+    assert.equal(
+      (await operator.readTable("Steps and repairs"))[0][4],
+      `writeaddress absent → ${JSON.stringify(HOSTILE_TEXT)}`,
+    );
     assert.equal(await operator.page.locator("main :is(img, script, svg)").count(), 0);
     await operator.page.goBack();
   });

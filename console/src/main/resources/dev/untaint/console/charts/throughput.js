@@ -22,7 +22,7 @@ let samples = [];
 /** When this tab first and last saw each repair being applied. @type {Map<string, {startMillis: number, endMillis: number | null}>} */
 const repairIntervals = new Map();
 
-/** @param {Api.Repair} repair */
+/** @param {Pick<Api.Repair, "id" | "state">} repair */
 export function recordRepairState({ id, state }) {
   const interval = repairIntervals.get(id);
   if (state === "done" || state === "planned") {

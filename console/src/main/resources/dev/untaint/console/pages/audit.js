@@ -6,8 +6,8 @@ import { renderText } from "../ui/text.js";
 /** @type {Field[]} */
 const FILTERS = [
   { name: "actor", label: "Actor" },
-  { name: "action", label: "Action", placeholder: "repair.apply" },
-  { name: "target", label: "Target", placeholder: "repair 1" },
+  { name: "action", label: "Action", placeholder: "e.g. repair.apply" },
+  { name: "target", label: "Target", placeholder: "e.g. repair 1" },
 ];
 
 /** @type {Column<Api.AuditEntry>[]} */

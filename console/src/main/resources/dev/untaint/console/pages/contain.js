@@ -10,7 +10,7 @@ import { formatCount, formatQuantity, renderMuted, renderText, renderTime } from
 /** @type {Field[]} */
 const FIELDS = [
   { name: "principal", label: "Principal", isRequired: true },
-  { name: "from", label: "Compromised since", placeholder: "optional, as in 5h ago" },
+  { name: "from", label: "Compromised since", placeholder: "optional, e.g. 5h ago" },
 ];
 
 /** @type {Column<Api.Containments["containments"][0]>[]} */

@@ -54,14 +54,14 @@ function renderContainments({ containments, held_effects: heldEffectCount }) {
 }
 
 /** @param {PageContext} context */
-export function renderOverviewPage({ signal }) {
+export function renderOverviewPage({ signal, isOperator }) {
   const steps = [
     createLink("1. Find requests", "/find", {}, "button primary"),
     createLink("2. Contain a principal", "/contain", {}, "button"),
     createLink("3. Select and plan a repair", "/select", {}, "button"),
   ];
   return [
-    createHeading("Overview", "No data changes until an operator applies a plan.", steps),
+    createHeading("Overview", "No data changes until an operator applies a plan.", isOperator && steps),
     createCard(
       "Repairs",
       null,

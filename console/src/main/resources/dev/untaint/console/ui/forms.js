@@ -7,8 +7,8 @@ import { renderError } from "./layout.js";
 
 /** @type {Field[]} */
 export const TIME_RANGE_FIELDS = [
-  { name: "from", label: "From", placeholder: "5h ago" },
-  { name: "to", label: "To", placeholder: "2027-01-07 10:00 UTC" },
+  { name: "from", label: "From", placeholder: "e.g. 5h ago" },
+  { name: "to", label: "To", placeholder: "e.g. 2027-01-07 10:00Z" },
 ];
 
 /**

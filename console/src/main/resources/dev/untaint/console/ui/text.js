@@ -1,5 +1,6 @@
 // Renders text, values and links whose content an attacker may have chosen.
 
+import { formatJson } from "../lib/json.js";
 import { appendQuery } from "../lib/location.js";
 import { formatTime } from "../lib/time.js";
 import { createElement } from "./dom.js";
@@ -28,15 +29,13 @@ export function renderText(text) {
   );
 }
 
-/** A string is quoted, to tell "5" from 5. @param {Api.Value | boolean | undefined} value @returns {HTMLElement} */
+/** Renders a field's value, an input or a payload as JSON, which tells "5" from 5. @param {unknown} value */
 export function renderValue(value) {
   if (value == null) return createElement("i", { class: "muted" }, "absent");
-  if (typeof value !== "string" && typeof value !== "object")
-    return createElement("code", { class: "integer" }, String(value));
-  const [prefix, text, suffix] = typeof value === "string" ? ['"', value, '"'] : ["base64:", value.base64, ""];
-  const code = createElement("code", {}, prefix, renderText(text), suffix);
+  const text = formatJson(value);
+  const code = createElement("code", { class: /^-?\d+$/.test(text) && "integer" }, renderText(text));
   if (text.length <= PREVIEW_LENGTH) return code;
-  const preview = createElement("code", {}, prefix, renderText(text.slice(0, PREVIEW_LENGTH / 2)), "…");
+  const preview = createElement("code", {}, renderText(text.slice(0, PREVIEW_LENGTH / 2)), "…");
   return createElement("details", {}, createElement("summary", {}, preview), code);
 }
 

@@ -1,7 +1,7 @@
-import { createThroughputView } from "../../charts/throughput.js";
+import { createThroughputView, recordRepairState } from "../../charts/throughput.js";
 import { postJson } from "../../lib/api.js";
 import { openConfirmation } from "../../ui/dialog.js";
-import { createElement } from "../../ui/dom.js";
+
 import { createField, createForm } from "../../ui/forms.js";
 import { createCard, createColumns, createLoadingState, createNotice } from "../../ui/layout.js";
 import { formatCount, formatQuantity } from "../../ui/text.js";
@@ -27,7 +27,11 @@ function createApplyForm({ repair, path }, requests, changes) {
         `${formatQuantity(changes.total, "field")}. ${formatQuantity(countIrreversibleEffects(changes), "effect")} cannot be reversed. ` +
         "A committed repair cannot be cancelled.",
       confirmLabel: "Apply the repair",
-      onConfirm: () => postJson(`${path}/apply`, { max_tainted_requests: bound }),
+      async onConfirm() {
+        await postJson(`${path}/apply`, { max_tainted_requests: bound });
+        // A small repair is done before the next poll.
+        recordRepairState({ id: repair.id, state: "staging" });
+      },
     });
   }
   const content = createField({
@@ -38,7 +42,16 @@ function createApplyForm({ repair, path }, requests, changes) {
     isRequired: true,
     hint: `You reviewed ${formatQuantity(requests.total, "request")}. If live traffic taints more than this maximum, the repair stops before its commit and changes nothing.`,
   });
-  return createForm({ content, submitLabel: "Apply…", style: "destructive", layout: "stack", onSubmit: confirmApply });
+  const form = createForm({
+    content,
+    submitLabel: "Apply…",
+    style: "destructive",
+    layout: "stack",
+    onSubmit: confirmApply,
+  });
+  // With other totals, patchContent replaces the form and its listener.
+  form.dataset.totals = `${requests.total} ${changes.total}`;
+  return form;
 }
 
 /** @param {RepairContext} context */
@@ -57,5 +70,5 @@ export function renderApplyTab(context) {
           : createLoadingState("Computing the preview…"),
     ),
   );
-  return createElement("div", { class: "stack" }, report, createThroughputView(signal, repair.id));
+  return createColumns(report, createThroughputView(signal, repair.id));
 }

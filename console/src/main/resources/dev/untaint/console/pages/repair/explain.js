@@ -24,24 +24,18 @@ const FIELDS = [
 
 /** @param {Api.ChainLink} link */
 function renderCause({ reason, via }) {
-  if (reason === "marked") return renderMuted("was selected as malicious.");
-  if (reason === "sent") return renderMuted("was sent by the request below.");
-  if (via === null) return renderMuted("depended on the request below.");
+  if (reason === "marked") return renderMuted("Selected as malicious.");
+  if (reason === "sent") return renderMuted("Sent by the request below.");
+  if (via === null) return renderMuted("Depended on the request below.");
   return [
-    createElement(
-      "div",
-      {},
-      renderMuted(`read from ${via.service} `),
-      renderKeyLink(via),
-      renderMuted(" what the request below wrote:"),
-    ),
     via.read && renderOperation(via.read),
-    via.write && renderOperation(via.write),
+    renderMuted([`Read from ${via.service} key `, renderKeyLink(via), ", after the write below."]),
   ];
 }
 
-/** @param {Api.ChainLink} link */
-function renderLink(link) {
+/** @param {Api.ChainLink} link @param {number} index @param {Api.ChainLink[]} chain */
+function renderLink(link, index, chain) {
+  const write = chain[index - 1]?.via?.write;
   const { request } = link;
   const kind = link.reason === "marked" ? "marked" : "tainted";
   const title = createElement(
@@ -53,7 +47,7 @@ function renderLink(link) {
     createElement("span", {}, renderMuted("by "), renderPrincipalLink(request.principal)),
     renderMuted(renderTime(request.time)),
   );
-  return createElement("li", { class: kind }, title, renderCause(link));
+  return createElement("li", { class: kind }, title, write && renderOperation(write), renderCause(link));
 }
 
 /** @param {Api.Explanation} explanation @param {string} path */
@@ -73,6 +67,7 @@ export function renderExplainTab(context) {
         "Enter a request id, or a service, key and field. The Requests and Changes tabs link here.",
       );
     }
+    if (requestId && Object.values(field).some(Boolean)) throw new Error("Enter a request id or a field, not both.");
     const query = requestId ? { request_id: requestId.trim() } : field;
     return createAsyncView(
       signal,

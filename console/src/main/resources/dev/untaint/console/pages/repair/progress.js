@@ -1,6 +1,5 @@
 // The live progress of a repair that is being traced or applied.
 
-import { recordRepairState } from "../../charts/throughput.js";
 import { getJson } from "../../lib/api.js";
 import { formatDuration } from "../../lib/time.js";
 import { createAsyncView } from "../../ui/async-view.js";
@@ -55,7 +54,6 @@ function renderEstimate({ state, progress }) {
 
 /** @param {Api.Repair} repair @param {string} path */
 function renderProgress(repair, path) {
-  recordRepairState(repair);
   const isDone = repair.state === "done";
   return [
     renderSteps(repair),
@@ -63,9 +61,9 @@ function renderProgress(repair, path) {
       ? createNotice(
           "success",
           "The repair is done. Next, ",
-          createLink("sign off the worklist", `${path}/worklist`),
-          ", ",
           createLink("resubmit legitimate requests", `${path}/resubmit`),
+          ", ",
+          createLink("sign off the worklist", `${path}/worklist`),
           " and ",
           createLink("lift the containment", "/contain"),
           ".",

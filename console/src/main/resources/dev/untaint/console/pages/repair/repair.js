@@ -1,5 +1,6 @@
 // The page of one repair: its live status above one tab.
 
+import { recordRepairState } from "../../charts/throughput.js";
 import { getJson } from "../../lib/api.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createElement } from "../../ui/dom.js";
@@ -30,8 +31,8 @@ const TABS = [
   { name: "exposed", label: "Exposed queries", render: renderExposedTab },
   { name: "explain", label: "Explain", render: renderExplainTab },
   { name: "apply", label: "Apply", render: renderApplyTab },
-  { name: "worklist", label: "Worklist", render: renderWorklistTab, needsDone: true },
   { name: "resubmit", label: "Resubmit", render: renderResubmitTab, needsDone: true },
+  { name: "worklist", label: "Worklist", render: renderWorklistTab, needsDone: true },
   { name: "export", label: "Export", render: renderExportTab },
 ];
 
@@ -62,6 +63,7 @@ export function renderRepairPage(context) {
   let renderedPhase = "";
   /** @param {Api.Repair} repair */
   function renderStatus(repair) {
+    recordRepairState(repair);
     // The reason changes when an apply stops at its bound, which can happen between two polls.
     const phase = `${getPhase(repair)} ${repair.reason}`;
     if (phase !== renderedPhase) {

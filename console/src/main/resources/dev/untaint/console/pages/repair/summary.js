@@ -18,7 +18,7 @@ function renderSpread({ timeline, flows }) {
   return createColumns(
     createCard(
       "Spread over time",
-      `Tainted writes per service, by request time, in intervals of ${formatDuration(timeline.bucket_seconds)}.`,
+      `Tainted writes per ${formatDuration(timeline.bucket_seconds)}, and in total. Each row has its own scale.`,
       createTimelineChart(timeline),
     ),
     createCard(

@@ -40,7 +40,7 @@ function renderCategories({ total, open, categories }, createSignOffButton) {
       render: ({ service, type, status, open: openCount }) =>
         openCount === 0
           ? createBadge("done")
-          : createSignOffButton({ service, type, status }, openCount, `all ${status} ${type} effects of ${service}`),
+          : createSignOffButton({ service, type, status }, openCount, `${status} ${type} effects of ${service}`),
     },
   ];
   return [
@@ -72,7 +72,9 @@ export function renderWorklistTab(context) {
         style: "primary",
         onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).then(showWorklist),
       });
-    return context.isOperator ? createButton("Sign off", confirmSignOff, { subject }) : createBadge("open");
+    return context.isOperator
+      ? createButton(effectCount === 1 ? "Sign off" : "Sign off all", confirmSignOff, { subject })
+      : createBadge("open");
   }
 
   /** @type {Column<Api.WorklistItem>[]} */
