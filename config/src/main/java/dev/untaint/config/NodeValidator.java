@@ -44,7 +44,7 @@ final class NodeValidator {
             validator.validateResources(node);
             require(
                     settings.tlsEnabled() || settings.allowInsecureNetwork() || node.isOnLoopback(),
-                    "node %s: host %s is not loopback, which requires the setting tls_enabled or allow_insecure_network",
+                    "node %s: host %s is not loopback, which requires tls_enabled or allow_insecure_network",
                     node.name(),
                     node.host());
             require(

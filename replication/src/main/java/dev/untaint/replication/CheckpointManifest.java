@@ -76,7 +76,11 @@ record CheckpointManifest(TermIndex lastEntry, List<StateFile> files) {
         TermIndex lastEntry = TermIndex.valueOf(input.readLong(), input.readLong());
         List<StateFile> files = new ArrayList<>();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            files.add(new StateFile(input.readUTF(), input.readLong(), input.readUTF()));
+            try {
+                files.add(new StateFile(input.readUTF(), input.readLong(), input.readUTF()));
+            } catch (IllegalArgumentException e) {
+                throw new IOException("invalid file in the checkpoint manifest: " + e.getMessage(), e);
+            }
         }
         return new CheckpointManifest(lastEntry, files);
     }

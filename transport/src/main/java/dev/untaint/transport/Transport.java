@@ -43,7 +43,6 @@ public final class Transport implements Network, AutoCloseable {
     private final Supplier<ClusterFile> clusterFile;
     private final int nodeId;
     private final TransportOptions options;
-    private final @Nullable TransportSecurity security;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final Set<Connection> connections = new HashSet<>();
@@ -51,6 +50,7 @@ public final class Transport implements Network, AutoCloseable {
     private final Runnable flushTask = this::flush;
     private ByteWriter encoder = new ByteWriter();
     private long handshakeCount;
+    private @Nullable TransportSecurity security;
     private volatile @Nullable Running running;
 
     /**
@@ -63,7 +63,6 @@ public final class Transport implements Network, AutoCloseable {
         this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
-        this.security = TransportSecurity.create(clusterFile.get(), nodeId);
     }
 
     /**
@@ -72,6 +71,7 @@ public final class Transport implements Network, AutoCloseable {
      * @throws UncheckedIOException if the address cannot be bound
      */
     public void start(TransportListener listener) {
+        security = TransportSecurity.create(clusterFile.get(), nodeId);
         Channel server = loop.listen(clusterFile.get().getAddress(nodeId), this::accept);
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
         running = new Running(

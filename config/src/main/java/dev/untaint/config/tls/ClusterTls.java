@@ -21,8 +21,8 @@ import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The TLS files of a cluster, and the contexts for each kind of connection. Immutable. The files are read when a context
- * is created, and a missing or invalid one throws {@link InvalidConfigException}.
+ * The TLS files of a cluster, and the contexts for each kind of connection. Immutable. The files are read when a
+ * context is created, and a missing or invalid one throws {@link InvalidConfigException}.
  *
  * <p>A certificate's subject is the name of its node or gateway. Nodes identify each other by that, and HTTPS clients
  * by the host.

@@ -1,6 +1,7 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.history.History;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
@@ -85,7 +86,15 @@ public final class ExposedQueries {
             return true;
         }
         hasLostReads |= batch.lostCount() > 0;
-        for (QueryRead read : QueryReads.decode(batch.compressedReads())) {
+        List<QueryRead> reads;
+        try {
+            reads = QueryReads.decode(batch.compressedReads());
+        } catch (MalformedDataException _) {
+            // The log does not decompress a batch when it is appended. One shard's must not fail the whole list.
+            hasLostReads = true;
+            return true;
+        }
+        for (QueryRead read : reads) {
             if (read.epoch() >= context.job.epoch()) {
                 long timeMillis = Ids.getTimeMillis(read.requestId());
                 if (timeMillis - repairedMillis.computeIfAbsent(shardId, _ -> timeMillis) > MAX_REORDER_MILLIS) {

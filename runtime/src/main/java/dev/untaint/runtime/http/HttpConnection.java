@@ -179,6 +179,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         private long declaredBytes;
         private byte[] body = EMPTY_BODY;
         private int bodyBytes;
+        private int reservedBytes;
         private boolean isLast;
         private @Nullable FullHttpResponse response;
 
@@ -188,7 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
         @Override
         public void accept(FullHttpResponse finished) {
-            server.releaseBodyBytes(bodyBytes);
+            server.releaseBodyBytes(reservedBytes);
             body = EMPTY_BODY;
             response = finished;
             if (channel.isActive()) {
@@ -207,17 +208,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 rejectAsTooLarge();
                 return;
             }
-            if (!server.tryReserveBodyBytes(chunkBytes)) {
+            // The array grows with what has arrived, so a declared length alone allocates nothing.
+            long limit = declaredBytes < 0 ? server.getLimits().maxBodyBytes() : declaredBytes;
+            int capacity = body.length >= bodyBytes + chunkBytes
+                    ? body.length
+                    : (int) Math.max(bodyBytes + chunkBytes, Math.min(2L * body.length, limit));
+            if (!server.tryReserveBodyBytes(capacity - reservedBytes)) {
                 reject(
                         ErrorCode.OVERLOADED,
                         "the shard holds its limit of " + server.getLimits().maxTotalBodyBytes()
                                 + " bytes of request bodies");
                 return;
             }
-            // The array grows with what has arrived, so a declared length alone allocates nothing.
-            if (body.length < bodyBytes + chunkBytes) {
-                long limit = declaredBytes < 0 ? server.getLimits().maxBodyBytes() : declaredBytes;
-                body = Arrays.copyOf(body, (int) Math.max(bodyBytes + chunkBytes, Math.min(2L * body.length, limit)));
+            reservedBytes = capacity;
+            if (body.length < capacity) {
+                body = Arrays.copyOf(body, capacity);
             }
             content.content().readBytes(body, bodyBytes, chunkBytes);
             bodyBytes += chunkBytes;

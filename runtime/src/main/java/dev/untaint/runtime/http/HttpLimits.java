@@ -17,10 +17,11 @@ public record HttpLimits(
     /** A connection is not read while it has this many unanswered requests. */
     static final int MAX_PIPELINE_DEPTH = 128;
 
-    /** Returns the default limits for the given key and body sizes. */
+    /** Returns the default limits for the given key and body sizes. Bodies get at most a quarter of the heap. */
     public static HttpLimits create(int maxKeyBytes, int maxBodyBytes) {
+        long totalBodyBytes = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
         // Percent-encoding triples a key.
         return new HttpLimits(
-                3 * maxKeyBytes + 4_096, maxBodyBytes, Math.max(64 << 20, 2L * maxBodyBytes), 16_384, 300_000);
+                3 * maxKeyBytes + 4_096, maxBodyBytes, Math.max(totalBodyBytes, 2L * maxBodyBytes), 16_384, 300_000);
     }
 }

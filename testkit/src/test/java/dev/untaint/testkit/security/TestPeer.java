@@ -1,0 +1,134 @@
+package dev.untaint.testkit.security;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.tls.Authority;
+import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import javax.net.ssl.SSLContext;
+
+/** Speaks the protocol between nodes to one node of a test's cluster, with any certificate. Not thread-safe. */
+final class TestPeer implements AutoCloseable {
+    private static final int READ_TIMEOUT_MILLIS = 30_000;
+    private static final int HANDSHAKE = 0;
+    private static final int MESSAGE = 1;
+    private static final int PING = 2;
+    private static final int PONG = 3;
+
+    private final Socket socket;
+    private final DataInputStream input;
+
+    /** Throws {@link IOException} unless the receiver accepts the handshake. Without {@code tls} it is plain TCP. */
+    TestPeer(ClusterFile cluster, SSLContext tls, String senderName, String receiverName) throws IOException {
+        NodeConfig receiver = cluster.getNode(receiverName);
+        socket = openSocket(tls, receiver.host(), receiver.port());
+        input = new DataInputStream(socket.getInputStream());
+        byte[] clusterId = cluster.clusterId().getBytes(StandardCharsets.UTF_8);
+        try {
+            writeFrame(
+                    HANDSHAKE,
+                    ByteBuffer.allocate(28 + clusterId.length)
+                            .putInt(1)
+                            .putInt(cluster.getNode(senderName).getNodeId())
+                            .putInt(receiver.getNodeId())
+                            .putLong(System.nanoTime())
+                            .putLong(1)
+                            .put(clusterId)
+                            .array());
+            readFrame(HANDSHAKE);
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    /** Connects with the certificate of {@code senderName}. */
+    static TestPeer connectAs(ClusterFile cluster, String senderName, String receiverName) throws IOException {
+        return new TestPeer(cluster, createContext(cluster, senderName), senderName, receiverName);
+    }
+
+    static SSLContext createContext(ClusterFile cluster, String nodeName) {
+        return ClusterTls.find(cluster).orElseThrow().createNodeContext(nodeName, Authority.LOG, Authority.SERVICE);
+    }
+
+    static Socket openSocket(SSLContext tls, String host, int port) throws IOException {
+        Socket opened =
+                tls == null ? new Socket(host, port) : tls.getSocketFactory().createSocket(host, port);
+        opened.setSoTimeout(READ_TIMEOUT_MILLIS);
+        opened.setTcpNoDelay(true);
+        return opened;
+    }
+
+    void sendMessage(Message message) throws IOException {
+        writeFrame(MESSAGE, Message.CODEC.encode(message));
+    }
+
+    /** Sends the header of a message without its payload. */
+    void sendHeader(int payloadBytes) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(5)
+                        .putInt(payloadBytes)
+                        .put((byte) MESSAGE)
+                        .array());
+    }
+
+    Message receiveMessage() throws IOException {
+        return Message.CODEC.decode(readFrame(MESSAGE));
+    }
+
+    /** Skips messages of other types. */
+    <T extends Message> T receiveMessage(Class<T> type) throws IOException {
+        while (true) {
+            Message message = receiveMessage();
+            if (type.isInstance(message)) {
+                return type.cast(message);
+            }
+        }
+    }
+
+    /** Returns once the receiver has handled every earlier message. Its messages until then are skipped. */
+    void awaitPong() throws IOException {
+        writeFrame(PING, new byte[0]);
+        readFrame(PONG);
+    }
+
+    /** Takes the sender's stream, and returns its writer epoch and its end. The receiver must lead its group. */
+    StreamMessage.StreamOpened openStream(ClusterFile cluster) throws IOException {
+        sendMessage(new StreamMessage.OpenStream(
+                1, System.nanoTime(), cluster.toTopology().getInitialDigest()));
+        return receiveMessage(StreamMessage.StreamOpened.class);
+    }
+
+    private void writeFrame(int type, byte[] payload) throws IOException {
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(5 + payload.length)
+                        .putInt(payload.length)
+                        .put((byte) type)
+                        .put(payload)
+                        .array());
+    }
+
+    private byte[] readFrame(int expectedType) throws IOException {
+        while (true) {
+            int length = input.readInt();
+            int type = input.readByte();
+            byte[] payload = input.readNBytes(length);
+            if (type == expectedType) {
+                return payload;
+            } else if (type == PING) {
+                writeFrame(PONG, new byte[0]);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
