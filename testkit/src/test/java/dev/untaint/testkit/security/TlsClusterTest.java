@@ -66,9 +66,7 @@ class TlsClusterTest {
             }
             await().atMost(Duration.ofMinutes(1))
                     .until(() -> admin.getClusterStatus().path("pending_sends").asLong() == 0);
-            purgeReplicatedLog(services, admin);
-            replaceDisk(cluster, "log-0-0");
-            assertThat(cluster.getDirectory().getLogFile("log-0-0")).content().contains("installed the checkpoint");
+            transferCheckpoint(cluster, services, admin);
 
             String repairId = admin.createRepair(Selector.ofPrincipal("attacker"), false);
             admin.awaitRepair(repairId, RepairStatus::isPlanned);
@@ -97,11 +95,22 @@ class TlsClusterTest {
         }
     }
 
-    /** The node is ready again only after it has copied the state of its peers. */
-    private static void replaceDisk(LocalCluster cluster, String nodeName) throws InterruptedException, IOException {
-        cluster.kill(nodeName);
-        Path data = cluster.getClusterFile().getNode(nodeName).dataDirectory();
-        Files.move(data, data.resolveSibling("replaced"));
-        cluster.up();
+    /** Only the leader has purged its log, so a change of leader can make the transfer unnecessary. */
+    private static void transferCheckpoint(LocalCluster cluster, ServiceClient services, AdminClient admin)
+            throws InterruptedException, IOException {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            purgeReplicatedLog(services, admin);
+            boolean firstLeads = Scripts.getLeaderName(admin, cluster.getClusterFile(), "s0-0")
+                    .equals("log-0-0");
+            NodeConfig follower = cluster.getClusterFile().getNode(firstLeads ? "log-0-2" : "log-0-0");
+            cluster.kill(follower.name());
+            Files.move(follower.dataDirectory(), follower.dataDirectory().resolveSibling("replaced-" + attempt));
+            cluster.up();
+            if (Files.readString(cluster.getDirectory().getLogFile(follower.name()))
+                    .contains("installed the checkpoint")) {
+                return;
+            }
+        }
+        throw new AssertionError("no follower with an empty disk has installed a checkpoint");
     }
 }
