@@ -69,14 +69,20 @@ final class RecordCodecGenerator {
     }
 
     private byte[] buildClass(String name) {
-        return ClassFile.of().build(ClassDesc.of(name), builder -> builder.withFlags(
-                        ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
-                .withInterfaceSymbols(CODEC)
-                .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, code -> code.aload(0)
-                        .invokespecial(CD_Object, INIT_NAME, MTD_void)
-                        .return_())
-                .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::buildWrite)
-                .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::buildRead));
+        return ClassFile.of()
+                .build(
+                        ClassDesc.of(name),
+                        builder -> builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
+                                .withInterfaceSymbols(CODEC)
+                                .withMethodBody(
+                                        INIT_NAME,
+                                        MTD_void,
+                                        ClassFile.ACC_PUBLIC,
+                                        code -> code.aload(0)
+                                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                                .return_())
+                                .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::buildWrite)
+                                .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::buildRead));
     }
 
     private void buildWrite(CodeBuilder code) {

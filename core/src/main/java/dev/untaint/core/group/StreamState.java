@@ -39,8 +39,9 @@ public record StreamState(
                 .mapToLong(StreamMessage.Commit::selectorEndMillis)
                 .max()
                 .orElse(0);
-        var epochs = new StreamSummary(0, 0, summary.epoch(), summary.finishedEpoch(), 0, 0);
-        return new StreamState(newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, crashCount, epochs);
+        // Until its first append, the new shard counts as having all of the pending effects.
+        var inherited = new StreamSummary(0, summary.pendingEffects(), summary.epoch(), summary.finishedEpoch(), 0, 0);
+        return new StreamState(newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, crashCount, inherited);
     }
 
     StreamState withOwner(StreamMessage.OpenStream owner) {

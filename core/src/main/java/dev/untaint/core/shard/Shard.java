@@ -127,7 +127,8 @@ public final class Shard {
      */
     public boolean isServing() {
         long now = context.getMonotonicMillis();
-        return session.isDispatching(now) || (phase == Phase.OPENING && now < standbyUntilMillis);
+        return session.isDispatching(now)
+                || (now < standbyUntilMillis && context.topology.findShard(context.info.id()) == null);
     }
 
     /**

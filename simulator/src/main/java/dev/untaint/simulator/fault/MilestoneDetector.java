@@ -58,8 +58,8 @@ public final class MilestoneDetector implements SimulatedNetwork.Filter {
             when reply.page() instanceof CopyPage.Records page ->
                 List.of("copy", reply.transferId(), page.cursor().phase(), page.handover() != null);
             case StreamMessage.KeysDrained drained -> List.of("drained", drained.sequence());
-            case StreamMessage.LayoutUpdate update ->
-                List.of("layout", update.changes().size());
+            case StreamMessage.LayoutUpdate update
+            when update.received() -> List.of("layout", update.changes().size());
             case StreamMessage.Lookup lookup -> List.of("lookup", lookup.epoch());
             default -> null;
         };
