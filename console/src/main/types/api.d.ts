@@ -120,7 +120,9 @@ declare namespace Api {
   }
   interface Flow {
     from: string;
+    from_handler: string;
     to: string;
+    to_handler: string;
     requests: number;
   }
   interface RequestSummary {

@@ -154,7 +154,10 @@ describe("the console", () => {
 
   it("previews the spread, the broken rule and the exposed query", async () => {
     await operator.page.getByRole("img", { name: "Tainted writes per service over time" }).waitFor();
-    await operator.waitForText(`ledger · ${ORDER_COUNT}`);
+    assert.equal(
+      await operator.page.locator(".flow").textContent(),
+      `gateway/set_payout_rate tainted ${ORDER_COUNT} requests of ledger/settle`,
+    );
     const [topField] = await operator.readTable("Fields that spread the most taint");
     assert.deepEqual(topField, ["seller", "ada", "payout_rate", String(ORDER_COUNT)]);
     await operator.clickLink("Review the keys");
@@ -199,7 +202,7 @@ describe("the console", () => {
     await operator.waitForText("1–50 of 64 rows");
     await operator.getField("Kind").selectOption("false");
     await operator.clickButton("Filter");
-    await operator.clickLink("Explain");
+    await operator.page.getByRole("table").getByRole("link", { name: "Explain" }).first().click();
     await operator.waitForText(/^writepayout_rate 8000 → 9900$/);
     assert.match(await operator.page.locator(".chain li.marked").innerText(), new RegExp(requestIds.forgedRate));
   });

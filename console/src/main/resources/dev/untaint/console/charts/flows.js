@@ -7,35 +7,44 @@ import { CHART_WIDTH, createChart, createLabel, createTooltip, shortenName, sumV
 
 /** Smaller flows are only counted. */
 const MAX_FLOW_COUNT = 16;
-const LEFT = 160;
-const RIGHT = CHART_WIDTH - 160;
+const LEFT = 200;
+const RIGHT = CHART_WIDTH - 244;
+const MAX_NAME_LENGTH = 29;
 const NODE_WIDTH = 8;
 const NODE_GAP = 18;
-const TOTAL_THICKNESS = 210;
+const TOTAL_THICKNESS = 190;
 const COLOR_COUNT = 6;
 
+/** @param {Api.Flow} flow @param {"from" | "to"} side */
+function getNodeName(flow, side) {
+  return `${flow[side]}/${flow[`${side}_handler`]}`;
+}
+
 /**
- * Stacks the flows of one column by service.
+ * Stacks the flows of one column by handler.
  * @param {Api.Flow[]} flows @param {"from" | "to"} side @param {(flow: Api.Flow) => number} getThickness
  */
 function layOutColumn(flows, side, getThickness) {
   /** @type {Map<Api.Flow, number>} */
   const centers = new Map();
   let y = NODE_GAP / 2;
-  const nodes = [...new Set(flows.map((flow) => flow[side]))].map((service) => {
+  const nodes = [...new Set(flows.map((flow) => getNodeName(flow, side)))].map((name) => {
     const top = y;
-    const serviceFlows = flows.filter((flow) => flow[side] === service);
-    for (const flow of serviceFlows) {
+    const nodeFlows = flows.filter((flow) => getNodeName(flow, side) === name);
+    for (const flow of nodeFlows) {
       centers.set(flow, y + getThickness(flow) / 2);
       y += getThickness(flow);
     }
     const x = side === "from" ? LEFT - NODE_WIDTH : RIGHT;
-    const text = `${shortenName(service)} · ${formatCount(sumValues(serviceFlows.map((flow) => flow.requests)))}`;
+    const text = shortenName(name, MAX_NAME_LENGTH);
+    const middleY = (top + y) / 2;
+    const requestCount = sumValues(nodeFlows.map((flow) => flow.requests));
     const node = [
       createSvgElement("rect", { class: "node", x, y: top, width: NODE_WIDTH, height: y - top }),
       side === "from"
-        ? createLabel(text, x - 6, (top + y) / 2, "end")
-        : createLabel(text, x + NODE_WIDTH + 6, (top + y) / 2, "start"),
+        ? createLabel(text, x - 6, middleY, "end")
+        : createLabel(text, x + NODE_WIDTH + 6, middleY, "start"),
+      side === "to" && createLabel(formatCount(requestCount), CHART_WIDTH, middleY, "end"),
     ];
     y += NODE_GAP;
     return node;
@@ -52,19 +61,21 @@ export function createFlowChart(allFlows) {
   const getThickness = (flow) => Math.max(2, (TOTAL_THICKNESS * flow.requests) / total);
   const causes = layOutColumn(flows, "from", getThickness);
   const consequences = layOutColumn(flows, "to", getThickness);
-  const sources = [...new Set(flows.map((flow) => flow.from))];
-  const middle = CHART_WIDTH / 2;
+  const sources = [...new Set(flows.map((flow) => getNodeName(flow, "from")))];
+  const middle = (LEFT + RIGHT) / 2;
   const links = flows.map((flow) => {
     const [startY, endY] = [causes.centers.get(flow), consequences.centers.get(flow)];
     const attributes = {
-      class: `flow series-${sources.indexOf(flow.from) % COLOR_COUNT}`,
+      class: `flow series-${sources.indexOf(getNodeName(flow, "from")) % COLOR_COUNT}`,
       d: `M${LEFT},${startY} C${middle},${startY} ${middle},${endY} ${RIGHT},${endY}`,
       "stroke-width": getThickness(flow),
     };
     return createSvgElement(
       "path",
       attributes,
-      createTooltip(`${flow.from} tainted ${formatQuantity(flow.requests, "request")} of ${flow.to}`),
+      createTooltip(
+        `${getNodeName(flow, "from")} tainted ${formatQuantity(flow.requests, "request")} of ${getNodeName(flow, "to")}`,
+      ),
     );
   });
   const height = Math.max(causes.height, consequences.height);
@@ -72,7 +83,7 @@ export function createFlowChart(allFlows) {
   const footnote =
     omittedCount > 0 && createLabel(`and ${formatQuantity(omittedCount, "smaller flow")}`, middle, height, "middle");
   return createChart(
-    "Tainted requests by the service that caused them",
+    "Tainted requests by the handler that caused them",
     height + 10,
     links,
     causes.nodes,

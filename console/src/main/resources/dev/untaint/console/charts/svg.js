@@ -23,9 +23,9 @@ export function createTooltip(text) {
   return createSvgElement("title", {}, text);
 }
 
-/** @param {string} name */
-export function shortenName(name) {
-  return name.length > 16 ? `${name.slice(0, 15)}…` : name;
+/** @param {string} name @param {number} maxLength */
+export function shortenName(name, maxLength) {
+  return name.length > maxLength ? `${name.slice(0, maxLength - 1)}…` : name;
 }
 
 /** Labels both ends and the middle of a time axis. @param {number} startMillis @param {number} endMillis @param {number} left @param {number} right @param {number} y */

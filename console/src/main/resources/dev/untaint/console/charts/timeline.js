@@ -8,6 +8,7 @@ import { CHART_WIDTH, createChart, createLabel, createTimeAxis, createTooltip, s
 
 /** The services with fewer writes share the last row. */
 const MAX_ROW_COUNT = 12;
+const MAX_NAME_LENGTH = 16;
 const LEFT = 110;
 const RIGHT = CHART_WIDTH - 70;
 const MIN_ROW_HEIGHT = 24;
@@ -50,7 +51,7 @@ export function createTimelineChart(timeline) {
     });
     return [
       createSvgElement("line", { class: "grid", x1: 0, x2: CHART_WIDTH, y1: baseline, y2: baseline }),
-      createLabel(shortenName(service), 0, baseline - 10, "start"),
+      createLabel(shortenName(service, MAX_NAME_LENGTH), 0, baseline - 10, "start"),
       bars,
       createLabel(formatCount(sumValues(writes)), CHART_WIDTH, baseline - 10, "end"),
     ];

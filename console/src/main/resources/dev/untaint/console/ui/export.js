@@ -7,24 +7,22 @@ import { createForm } from "./forms.js";
 
 const OBJECT_URL_LIFETIME_MILLIS = 60_000;
 
-/** A stream that is cut off rejects here, so a saved file is complete. @param {string} target @param {string} fileName */
-async function saveResponse(target, fileName) {
-  const url = URL.createObjectURL(await (await sendRequest(target)).blob());
-  createElement("a", { href: url, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(url), OBJECT_URL_LIFETIME_MILLIS);
-}
-
-/** @param {string} submitLabel @param {string} path @param {Query} query @param {string} extension */
-export function createExportButton(submitLabel, path, query, extension) {
-  const fileName = `untaint${path.replaceAll("/", "-")}.${extension}`;
-  const onSubmit = () => saveResponse(appendQuery(path, query), fileName);
-  return createForm({ content: null, submitLabel, style: "secondary", onSubmit });
+/** @param {string} submitLabel @param {string} fileName @param {() => Promise<Blob>} loadContent */
+export function createExportButton(submitLabel, fileName, loadContent) {
+  async function saveFile() {
+    const url = URL.createObjectURL(await loadContent());
+    createElement("a", { href: url, download: `untaint${fileName.replaceAll("/", "-")}` }).click();
+    setTimeout(() => URL.revokeObjectURL(url), OBJECT_URL_LIFETIME_MILLIS);
+  }
+  return createForm({ content: null, submitLabel, style: "secondary", onSubmit: saveFile });
 }
 
 /** @param {string} path @param {Query} [query] */
 export function createExportButtons(path, query = {}) {
+  /** A stream that is cut off rejects here, so a saved file is complete. @param {string} [format] */
+  const loadList = async (format) => (await sendRequest(appendQuery(path, { ...query, format }))).blob();
   return [
-    createExportButton("Export CSV", path, { ...query, format: "csv" }, "csv"),
-    createExportButton("Export JSON", path, query, "jsonl"),
+    createExportButton("Export CSV", `${path}.csv`, () => loadList("csv")),
+    createExportButton("Export JSON", `${path}.jsonl`, loadList),
   ];
 }

@@ -14,8 +14,14 @@ import tools.jackson.databind.JsonNode;
 
 /** The members of a closure, and how they spread over handlers, services and time. */
 record RequestsSection(RowFile rows, Summary summary) {
-    /** The requests of service {@code to} whose cause is a request of service {@code from}. */
-    record Flow(String from, String to, long requests) {}
+    /** The requests of a handler of service {@code to} whose cause is a request of one of service {@code from}. */
+    record Flow(String from, String fromHandler, String to, String toHandler, long requests) {
+        Flow withRequests(long count) {
+            return new Flow(from, fromHandler, to, toHandler, count);
+        }
+    }
+
+    private record RootHandler(String service, String name) {}
 
     record Summary(
             long total,
@@ -55,35 +61,35 @@ record RequestsSection(RowFile rows, Summary summary) {
 
     /** A member may be listed before its cause, so the flows are counted at the end. */
     private static final class FlowCounter {
-        private final Map<String, Integer> serviceIndexes = new LinkedHashMap<>();
+        private final Map<RootHandler, Integer> handlerIndexes = new LinkedHashMap<>();
         private final LongArrayList ids = new LongArrayList();
         private final LongArrayList causes = new LongArrayList();
-        private final IntArrayList services = new IntArrayList();
+        private final IntArrayList handlers = new IntArrayList();
 
         void addMember(JsonNode row) {
-            int nextIndex = serviceIndexes.size();
+            int nextIndex = handlerIndexes.size();
             ids.add(Json.getRequestId(row, "request_id"));
             causes.add(Json.getRequestId(row, "cause_request_id"));
-            services.add((int) serviceIndexes.computeIfAbsent(Json.getText(row, "service"), _ -> nextIndex));
+            var handler = new RootHandler(Json.getText(row, "service"), Json.getText(row, "handler"));
+            handlers.add((int) handlerIndexes.computeIfAbsent(handler, _ -> nextIndex));
         }
 
         List<Flow> countFlows() {
             long[] sortedIds = ids.toLongArray();
-            long[] sortedServices = services.intStream().asLongStream().toArray();
-            LongArrays.radixSort(sortedIds, sortedServices);
-            List<String> names = List.copyOf(serviceIndexes.keySet());
+            long[] sortedHandlers = handlers.intStream().asLongStream().toArray();
+            LongArrays.radixSort(sortedIds, sortedHandlers);
+            List<RootHandler> names = List.copyOf(handlerIndexes.keySet());
             Map<Flow, Long> counts = new HashMap<>();
             for (int member = 0; member < ids.size(); member++) {
                 int cause = Arrays.binarySearch(sortedIds, causes.getLong(member));
                 if (cause >= 0) {
-                    counts.merge(
-                            new Flow(names.get((int) sortedServices[cause]), names.get(services.getInt(member)), 0),
-                            1L,
-                            Long::sum);
+                    RootHandler from = names.get((int) sortedHandlers[cause]);
+                    RootHandler to = names.get(handlers.getInt(member));
+                    counts.merge(new Flow(from.service, from.name, to.service, to.name, 0), 1L, Long::sum);
                 }
             }
             return counts.entrySet().stream()
-                    .map(entry -> new Flow(entry.getKey().from, entry.getKey().to, entry.getValue()))
+                    .map(entry -> entry.getKey().withRequests(entry.getValue()))
                     .sorted(Comparator.comparingLong(Flow::requests)
                             .reversed()
                             .thenComparing(Flow::from)

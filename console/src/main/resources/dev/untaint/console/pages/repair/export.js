@@ -1,6 +1,11 @@
+import { getJson } from "../../lib/api.js";
+import { waitMillis } from "../../lib/delay.js";
+import { formatJson } from "../../lib/json.js";
 import { createExportButton, createExportButtons } from "../../ui/export.js";
 import { createCard, createToolbar } from "../../ui/layout.js";
 import { createTable, createTextColumn } from "../../ui/table.js";
+
+const SUMMARY_POLL_MILLIS = 500;
 
 const REPORTS = [
   { name: "summary", title: "Summary", content: "Counts per service, handler and effect type, and the timeline." },
@@ -28,8 +33,19 @@ const REPORTS = [
   },
 ];
 
+/** The summary answers at once, with null for the sections that are being computed. @param {string} path @param {AbortSignal} signal */
+async function loadCompleteSummary(path, signal) {
+  for (;;) {
+    /** @type {Api.Summary} */
+    const summary = await getJson(`${path}/summary`, {}, signal);
+    if (summary.ready) return new Blob([formatJson(summary)]);
+    if (summary.error !== null) throw new Error(summary.error);
+    await waitMillis(SUMMARY_POLL_MILLIS, signal);
+  }
+}
+
 /** @param {RepairContext} context */
-export function renderExportTab({ repair, path }) {
+export function renderExportTab({ repair, path, signal }) {
   /** @type {Column<(typeof REPORTS)[0]>[]} */
   const columns = [
     createTextColumn("Report", "title"),
@@ -40,7 +56,7 @@ export function renderExportTab({ repair, path }) {
       render: ({ name }) =>
         createToolbar(
           name === "summary"
-            ? createExportButton("Export JSON", `${path}/summary`, {}, "json")
+            ? createExportButton("Export JSON", `${path}/summary.json`, () => loadCompleteSummary(path, signal))
             : createExportButtons(`${path}/${name}`),
         ),
     },

@@ -21,11 +21,7 @@ function renderSpread({ timeline, flows }) {
       `Tainted writes per ${formatDuration(timeline.bucket_seconds)}, and in total. Each row has its own scale.`,
       createTimelineChart(timeline),
     ),
-    createCard(
-      "Spread between services",
-      "Requests that were tainted by a request of the service on the left.",
-      createFlowChart(flows),
-    ),
+    createCard("Spread between services", "Requests on the left tainted those on the right.", createFlowChart(flows)),
   );
 }
 
