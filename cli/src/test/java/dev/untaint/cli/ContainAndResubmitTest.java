@@ -83,8 +83,7 @@ class ContainAndResubmitTest {
         call("thief", "a", createSet("rate", 99)).requireSuccess();
         String repairId = planRepair("thief");
         call("thief", "b", createSet("rate", 99)).requireSuccess();
-        waitUntil(() ->
-                run("repair", "status", repairId, "--json").requireSuccess().contains("still active"));
+        waitUntil(() -> run("repair", "status", repairId).requireSuccess().contains("still active"));
 
         assertThat(run("contain", "--principal", "thief").requireSuccess()).contains("thief");
         assertThat(call("thief", "a", createSet("rate", 1)).body().path("error").asString())
@@ -176,6 +175,31 @@ class ContainAndResubmitTest {
 
         assertThat(run("repair", "resubmit", repairId).out()).contains("withheld: compensated_effect");
         waitUntil(() -> countOpenItems(summaryPath) == 1);
+    }
+
+    @Test
+    void undoesAndRetriesARequestThatFailedMidway() throws Exception {
+        Map<String, ?> count = Map.of("op", "add", "field", "count", "delta", 1);
+        call("burglar", "m", createSet("rate", 99)).requireSuccess();
+        call("user", "m", GET_RATE, Map.of("op", "call", "service", "s1", "key", "m", "ops", List.of(count)), count)
+                .requireSuccess();
+        String repairId = planRepair("burglar");
+        run("repair", "apply", repairId).requireSuccess();
+        call("owner", "m", Map.of("op", "set", "field", "count", "value", "not an integer"))
+                .requireSuccess();
+        Path failedIds = directory.resolve("failed.txt");
+        assertThat(run("repair", "resubmit", repairId, "--failed-ids", failedIds)
+                        .out())
+                .contains("failed: handler_failed");
+        call("owner", "m", createSet("count", 10)).requireSuccess();
+
+        String retryId =
+                runForJson("repair", "plan", "--ids-file", failedIds).path("id").asString();
+        run("repair", "apply", retryId).requireSuccess();
+        run("repair", "resubmit", retryId, "--retry-failed").requireSuccess();
+
+        assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);
+        assertThat(readFields("s1", "m").path("count").asInt()).isEqualTo(1);
     }
 
     /** Returns -1 while the worklist is being computed. */
