@@ -34,6 +34,7 @@ public final class RandomRun {
     private final Scale scale;
     private final Simulation simulation;
     private int burstCount;
+    private boolean isHealed;
     private boolean isRepairedBeforeHealing;
 
     /** The size of the cluster. */
@@ -139,7 +140,8 @@ public final class RandomRun {
         }
         double milestoneFaultProbability = random.nextDouble(0.4);
         cluster.getNetwork().addFilter(new MilestoneDetector(envelope -> {
-            if (burstCount++ < MAX_MILESTONE_BURSTS) {
+            // A containment keeps starting runs, and a request during the final reads would invalidate them.
+            if ((!isHealed || simulation.hasUnfinishedRepair()) && burstCount++ < MAX_MILESTONE_BURSTS) {
                 workload.submitBurst();
             }
             if (events.drawBoolean(milestoneFaultProbability)) {
@@ -152,5 +154,6 @@ public final class RandomRun {
         isRepairedBeforeHealing = !simulation.hasUnfinishedRepair();
         growth.stop();
         faults.healAll();
+        isHealed = true;
     }
 }

@@ -89,17 +89,17 @@ final class Recovery {
             restartFromEmptyStore(); // The pages of a base state do not delete what the store has beyond them.
             return;
         }
+        if (fetched.page() instanceof StreamPage.Records page && page.lastPosition() <= position) {
+            return;
+        }
+        // A base page may restart the recovery, which sends the next fetch at once.
+        fetch = null;
+        pageCount++;
         switch (fetched.page()) {
-            case StreamPage.Records page
-            when page.lastPosition() <= position -> {
-                return;
-            }
             case StreamPage.Records page ->
                 session.storeWriter.submit(() -> writeRecords(page), session.guard(this::continueAfter));
             case StreamPage.Base page -> addBasePage(page, request.baseCursor() == null);
         }
-        fetch = null;
-        pageCount++;
     }
 
     private long writeRecords(StreamPage.Records page) {
