@@ -65,7 +65,7 @@ final class FindCommand {
     int showKeyHistory(
             @Mixin ConnectionOptions options,
             @Mixin ListOptions list,
-            @Option(names = "--field", paramLabel = "NAME", description = "Only steps on this field.") @Nullable String field,
+            @Option(names = "--field", paramLabel = "NAME", description = "Only this field.") @Nullable String field,
             @Parameters(paramLabel = "SERVICE") String service,
             @Parameters(paramLabel = "KEY") String key)
             throws InterruptedException {

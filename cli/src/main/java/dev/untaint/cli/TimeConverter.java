@@ -27,8 +27,9 @@ class TimeConverter implements ITypeConverter<Instant> {
     /** An offset, UTC or a region. Abbreviations such as CST name several zones. */
     private static final String ZONE = "Z|UTC|GMT|(?:UTC|GMT)?[+-]\\d\\d?(?::?\\d\\d)?|[A-Z]{3,}/[A-Z][\\w/+-]*";
 
-    private static final String CLOCK_TIME =
-            "(?<hour>\\d\\d?)(?::(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?|(?= ?[AP]\\.?M\\b)) ?(?:(?<half>[AP])\\.?M\\b\\.?)?";
+    private static final String CLOCK_TIME = "(?<hour>\\d\\d?)"
+            + "(?::(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?|(?= ?[AP]\\.?M\\b))"
+            + " ?(?:(?<half>[AP])\\.?M\\b\\.?)?";
 
     /** Without a time, the zone must follow a space, or the end of 2027-01-07 would be the offset -07. */
     private static final Pattern ABSOLUTE = Pattern.compile(
@@ -71,7 +72,8 @@ class TimeConverter implements ITypeConverter<Instant> {
         if (!absolute.matches()) {
             throw createError(
                     text,
-                    "is ambiguous or not a time: write the date, the time and a zone such as UTC, +01:00 or Europe/Paris, as in '2027-01-07 10:00 UTC'");
+                    "is ambiguous or not a time: write the date, the time and a zone such as"
+                            + " UTC, +01:00 or Europe/Paris, as in '2027-01-07 10:00 UTC'");
         }
         try {
             return parseAbsolute(text, absolute);

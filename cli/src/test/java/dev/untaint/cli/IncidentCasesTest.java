@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -88,11 +90,12 @@ class IncidentCasesTest {
     @Test
     void finishesASpreadsheetOfIdsWithoutTheTerminalOrTheCoordinator() throws Exception {
         cluster.call("owner", ADJUST, "bulk-0", 7L);
-        StringBuffer export = new StringBuffer("\ufeffSuspicious requests\r\n\r\nAmount;Request ID\r\n");
+        Collection<String> export =
+                new ConcurrentLinkedQueue<>(List.of("\ufeffSuspicious requests\r\n\r\nAmount;Request ID\r\n"));
         List<Callable<String>> clients = IntStream.range(0, CLIENT_COUNT)
                 .<Callable<String>>mapToObj(client -> () -> {
                     for (int count = 0; count < 6_000 / CLIENT_COUNT; count++) {
-                        export.append("1,00;" + cluster.call("bulk", ADJUST, "bulk-" + client, 1L) + "\r\n");
+                        export.add("1,00;" + cluster.call("bulk", ADJUST, "bulk-" + client, 1L) + "\r\n");
                     }
                     return "";
                 })
@@ -100,7 +103,8 @@ class IncidentCasesTest {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             assertThat(executor.invokeAll(clients)).allMatch(future -> future.state() == Future.State.SUCCESS);
         }
-        String id = cluster.plan("--ids-file", Files.writeString(directory.resolve("export.csv"), export));
+        String id =
+                cluster.plan("--ids-file", Files.writeString(directory.resolve("export.csv"), String.join("", export)));
         Path token = Files.writeString(
                 directory.resolve("token"),
                 cluster.run("token create", "carol", "--role", "operator").requireSuccess());
@@ -161,5 +165,18 @@ class IncidentCasesTest {
                         .exitStatus())
                 .isEqualTo(3);
         assertThat(cluster.query("buyer", GET_RATE, "hot")).isEqualTo(1);
+    }
+
+    @Test
+    void saysWhatAShardThatIsDownLeavesOutOfAPlan() throws Exception {
+        cluster.call("saboteur", SET_RATE, "offline", 3L);
+        cluster.nodes.getNodes().stopNode("sellers-0");
+        try {
+            assertThat(cluster.run("repair plan", "--principal", "saboteur").requireSuccess())
+                    .containsPattern("sellers +offline +rate +3 +absent")
+                    .contains("shard sellers-0 did not answer", "exposed queries may be missing");
+        } finally {
+            cluster.nodes.getNodes().up();
+        }
     }
 }

@@ -28,7 +28,7 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
         Map<String, Long> fieldCounts = new TreeMap<>();
         Map<SignOff.Category, Long> effectCounts = new TreeMap<>(Worklist.CATEGORY_ORDER);
         List<ObjectNode> topFields = new ArrayList<>();
-        groups.concatenate(GroupReportEndpoints.getPath(repairId, "preview")).forEachRow(row -> {
+        groups.merge(GroupReportEndpoints.getPath(repairId, "preview")).forEachRow(row -> {
             ChangeScan.Kind kind = ChangeScan.Kind.valueOf(Json.getText(row, GroupReportEndpoints.KIND_MEMBER));
             row.remove(GroupReportEndpoints.KIND_MEMBER);
             switch (kind) {

@@ -33,7 +33,7 @@ final class ExposedList implements Lists.RowSource {
     public void forEachRow(Consumer<ObjectNode> sink) throws Exception {
         LongOpenHashSet listedIds = new LongOpenHashSet();
         boolean singleGroup = groups.getGroupCount() == 1;
-        groups.concatenate(GroupReportEndpoints.getPath(repairId, "exposed")).forEachRow(row -> {
+        groups.merge(GroupReportEndpoints.getPath(repairId, "exposed")).forEachRow(row -> {
             if (row.isEmpty()) {
                 incomplete = true;
             } else if (singleGroup || listedIds.add(Json.getRequestId(row, "request_id"))) {

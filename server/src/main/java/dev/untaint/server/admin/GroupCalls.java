@@ -81,13 +81,9 @@ final class GroupCalls {
         }
     }
 
-    /** Returns the rows of all groups, which are read one after the other. */
-    Lists.RowSource concatenate(String target) {
-        return sink -> {
-            for (int group = 0; group < getGroupCount(); group++) {
-                forEachRow(group, target, null, sink);
-            }
-        };
+    /** Returns the rows of the lists of all groups, in any order. */
+    Lists.RowSource merge(String target) {
+        return sink -> interleave(target, null, sink);
     }
 
     /** Reads the lists of all groups at once, and passes their rows to {@code sink} one at a time. */

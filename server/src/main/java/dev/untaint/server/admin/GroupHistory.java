@@ -10,12 +10,16 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.LinkedHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one log group's history through its indexes. One thread uses it at a time. */
 final class GroupHistory {
     private static final long FIRST_WINDOW_OFFSETS = 1 << 16;
     private static final int MAX_WINDOW_RECORDS = 1 << 14;
+    private static final int MIN_CACHED_STEP_OPS = 16;
+    private static final int MAX_CACHED_STEPS = 16;
 
     /** Receives a step and the shard that ran it. */
     interface StepVisitor {
@@ -25,6 +29,9 @@ final class GroupHistory {
     private final History history;
     private final Topology topology;
     private final HistoryReader reader;
+
+    /** By offset, the oldest first. A step that sends many child requests is looked up once for each of them. */
+    private final LinkedHashMap<Long, StoredRecord> largeSteps = new LinkedHashMap<>();
 
     GroupHistory(History history, Topology topology) {
         this.history = history;
@@ -48,7 +55,7 @@ final class GroupHistory {
     /** Visits a term's steps from {@code fromOffset} on. Terms collide, so the visitor checks each step. */
     void visitSteps(Index index, long term, long fromOffset, StepVisitor visitor) {
         reader.visitOffsets(index, term, false, fromOffset, history.getEndOffset(), offset -> {
-            StoredRecord stored = reader.readRecord(offset);
+            StoredRecord stored = readRecord(offset);
             if (stored != null && stored.record() instanceof StreamRecord.Step step) {
                 visitor.visit(stored, getShard(stored), step);
             }
@@ -93,5 +100,22 @@ final class GroupHistory {
             endOffset = startOffset;
             width = offsets.size() < MAX_WINDOW_RECORDS / 4 ? Math.min(width, endOffset) * 2 : width;
         }
+    }
+
+    private @Nullable StoredRecord readRecord(long offset) {
+        StoredRecord stored = largeSteps.get(offset);
+        if (stored != null) {
+            return stored;
+        }
+        stored = reader.readRecord(offset);
+        if (stored != null
+                && stored.record() instanceof StreamRecord.Step step
+                && step.ops().size() >= MIN_CACHED_STEP_OPS) {
+            largeSteps.put(offset, stored);
+            if (largeSteps.size() > MAX_CACHED_STEPS) {
+                largeSteps.pollFirstEntry();
+            }
+        }
+        return stored;
     }
 }

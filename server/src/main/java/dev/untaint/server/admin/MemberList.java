@@ -18,7 +18,7 @@ record MemberList(GroupCalls groups, long repairId, String part, Consumer<Activi
     public void forEachRow(Consumer<ObjectNode> sink) throws Exception {
         LongOpenHashSet listedIds = new LongOpenHashSet();
         Long2LongLinkedOpenHashMap undescribedCauses = new Long2LongLinkedOpenHashMap();
-        groups.concatenate(GroupReportEndpoints.getPath(repairId, part)).forEachRow(row -> {
+        groups.merge(GroupReportEndpoints.getPath(repairId, part)).forEachRow(row -> {
             long id = Json.getRequestId(row, "request_id");
             if (id == Ids.NONE) {
                 writeCounts.accept(Json.MAPPER.treeToValue(row, Activity.Cell.class));

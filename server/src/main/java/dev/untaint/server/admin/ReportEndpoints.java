@@ -95,7 +95,7 @@ final class ReportEndpoints {
             }
             case REQUESTS -> new MemberList(groups, repairId, "members", _ -> {});
             case UNDONE -> new MemberList(groups, repairId, "undone", _ -> {});
-            default -> groups.concatenate(GroupReportEndpoints.getPath(repairId, list.getPath()));
+            default -> groups.merge(GroupReportEndpoints.getPath(repairId, list.getPath()));
         };
     }
 

@@ -30,7 +30,7 @@ final class ResubmissionLists {
 
     /** Returns the withheld effects that need a sign-off, as rows of the list {@code effects}. */
     static Lists.RowSource listWorklistEffects(GroupCalls groups, long repairId) {
-        return groups.concatenate(GroupReportEndpoints.getPath(repairId, WORKLIST));
+        return groups.merge(GroupReportEndpoints.getPath(repairId, WORKLIST));
     }
 
     void register(RoutesConfig routes) {
@@ -79,7 +79,7 @@ final class ResubmissionLists {
         List<String> columns =
                 Stream.concat(COMMON_COLUMNS.stream(), ownColumns.stream()).toList();
         Predicate<JsonNode> filter = Parameters.createFilter(context, columns);
-        Lists.RowSource rows = services.groups().concatenate(GroupReportEndpoints.getPath(repairId, name));
+        Lists.RowSource rows = services.groups().merge(GroupReportEndpoints.getPath(repairId, name));
         Lists.stream(
                 context,
                 columns,

@@ -46,7 +46,7 @@ final class Worklist {
 
     static Worklist build(GroupCalls groups, long repairId, RowFile rows) throws Exception {
         Worklist worklist = new Worklist(rows);
-        groups.concatenate(GroupReportEndpoints.getPath(repairId, "effects")).forEachRow(worklist::addEffect);
+        groups.merge(GroupReportEndpoints.getPath(repairId, "effects")).forEachRow(worklist::addEffect);
         ResubmissionLists.listWorklistEffects(groups, repairId).forEachRow(worklist::addEffect);
         rows.finish();
         return worklist;

@@ -1,0 +1,49 @@
+package dev.untaint.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdminRecordsTest {
+    private final MetadataState state = new MetadataState(MetadataSnapshot.EMPTY);
+
+    @Test
+    void aCheckpointKeepsTokensSignOffsAndTheOutcomeOfEachAction() {
+        AdminToken token = new AdminToken("alice", AdminToken.Role.VIEWER, "00", "root", 1);
+        applyAudited("token.create", new MetadataCommand.AddToken(token));
+        applyAudited("token.create", new MetadataCommand.AddToken(token));
+        applyAudited(
+                "worklist.sign_off",
+                new MetadataCommand.AddSignOff(new SignOff(1, "alice", 2, "paid", new long[] {7}, List.of())));
+
+        Codec<MetadataSnapshot> codec = Codecs.get(MetadataSnapshot.class);
+        AdminRecords restored = new MetadataState(codec.decode(codec.encode(state.createSnapshot()))).getAdminRecords();
+
+        assertThat(restored.listTokens()).containsExactly(token);
+        assertThat(restored.listSignOffs(1)).map(SignOff::note).containsExactly("paid");
+        assertThat(restored.listAuditEntries(Long.MAX_VALUE, 10))
+                .map(AuditEntry::outcome)
+                .containsExactly("accepted", "token alice exists; revoke it first", "accepted");
+    }
+
+    @Test
+    void exportsDoNotPushOtherActionsOutOfTheAuditLog() {
+        applyAudited("repair.apply", new MetadataCommand.Barrier());
+        for (int count = 0; count < AuditLog.MAX_EXPORTS + AuditLog.MAX_CHANGES; count++) {
+            applyAudited(AuditEntry.EXPORT, new MetadataCommand.Barrier());
+        }
+
+        List<AuditEntry> entries = state.getAdminRecords().listAuditEntries(Long.MAX_VALUE, Integer.MAX_VALUE);
+
+        assertThat(entries.size()).isEqualTo(AuditLog.MAX_EXPORTS + 1);
+        assertThat(entries.getLast().action().name()).isEqualTo("repair.apply");
+    }
+
+    private void applyAudited(String name, MetadataCommand command) {
+        state.apply(new MetadataCommand.Audited(
+                new AuditEntry.Action(1, "root", name, "target", ""), MetadataCommand.CODEC.encode(command)));
+    }
+}
