@@ -2,13 +2,16 @@ package dev.untaint.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AdminRecordsTest {
-    private final MetadataState state = new MetadataState(MetadataSnapshot.EMPTY);
+    private static final Topology TOPOLOGY = new Topology(1, List.of());
+
+    private final MetadataState state = new MetadataState(TOPOLOGY, MetadataSnapshot.EMPTY);
 
     @Test
     void aCheckpointKeepsTokensSignOffsAndTheOutcomeOfEachAction() {
@@ -20,7 +23,8 @@ class AdminRecordsTest {
                 new MetadataCommand.AddSignOff(new SignOff(1, "alice", 2, "paid", new long[] {7}, List.of())));
 
         Codec<MetadataSnapshot> codec = Codecs.get(MetadataSnapshot.class);
-        AdminRecords restored = new MetadataState(codec.decode(codec.encode(state.createSnapshot()))).getAdminRecords();
+        AdminRecords restored =
+                new MetadataState(TOPOLOGY, codec.decode(codec.encode(state.createSnapshot()))).getAdminRecords();
 
         assertThat(restored.listTokens()).containsExactly(token);
         assertThat(restored.listSignOffs(1)).map(SignOff::note).containsExactly("paid");
