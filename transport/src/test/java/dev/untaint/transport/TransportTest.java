@@ -35,11 +35,11 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class TransportTest {
-    private static final int NODE_COUNT = 4;
+    private static final int PEER_COUNT = 4;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     private final List<TestNode> startedNodes = new ArrayList<>();
-    private final int[] ports = findFreePorts(2 * NODE_COUNT);
+    private final int[] ports = findFreePorts(2 * PEER_COUNT);
     private volatile ClusterFile cluster = createCluster("cluster-a", ports);
 
     @AfterEach
@@ -117,7 +117,7 @@ class TransportTest {
     @Test
     void closesIdleAndSurplusConnectionsWithoutReportingLoss() {
         TestNode sender = startNode(0, new TransportOptions(1, 1 << 20, 1 << 20, 4_000, 1_000));
-        for (int nodeId = 1; nodeId < NODE_COUNT; nodeId++) {
+        for (int nodeId = 1; nodeId < PEER_COUNT; nodeId++) {
             TestNode receiver = startNode(nodeId, TransportOptions.SHARD);
             sender.send(nodeId, 7, 0);
             await().until(() -> receiver.receivedIds.contains(7L) && sender.getConnectionCount() <= 1);
@@ -192,9 +192,9 @@ class TransportTest {
 
     private static ClusterFile createCluster(String clusterId, int[] ports) {
         List<NodeConfig> nodes = new ArrayList<>();
-        for (int id = 0; id < NODE_COUNT; id++) {
+        for (int id = 0; id < PEER_COUNT; id++) {
             Path directory = Path.of("/unused/s-" + id);
-            URI url = URI.create("http://127.0.0.1:" + ports[NODE_COUNT + id]);
+            URI url = URI.create("http://127.0.0.1:" + ports[PEER_COUNT + id]);
             nodes.add(new ServiceNodeConfig(
                     "s-" + id,
                     "s",
