@@ -95,8 +95,7 @@ declare namespace Api {
     marked_requests: number | null;
     tainted_requests: number | null;
     changed_fields: number | null;
-    swept_fields?: number;
-    effects?: number;
+
     max_tainted_requests?: number | null;
     progress?: { fraction: number | null; remaining_seconds: number | null };
     created_at?: string;

@@ -7,9 +7,9 @@ import { renderText } from "./text.js";
 
 /** @type {[Severity, string[]][]} */
 const STATUSES_BY_SEVERITY = [
-  ["success", ["done", "compensated", "completed", "accepted", "in force"]],
+  ["success", ["done", "compensated", "completed", "accepted"]],
   ["info", ["tracing", "planned", "staging", "fencing", "applying", "running", "compensable", "read"]],
-  ["warning", ["tainted", "unknown", "write", "open", "waiting"]],
+  ["warning", ["tainted", "unknown", "write", "open", "changed_effect", "compensated_effect", "conflicting_write"]],
   ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect"]],
 ];
 

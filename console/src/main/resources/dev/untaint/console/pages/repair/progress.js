@@ -20,8 +20,9 @@ const STEPS = [
 ];
 
 /** @param {Api.Repair} repair */
-function renderSteps({ state }) {
-  const currentIndex = STEPS.findIndex((step) => step.state === state);
+function renderSteps({ state, epoch }) {
+  const stepState = state === "blocked" && epoch !== null ? "applying" : state;
+  const currentIndex = STEPS.findIndex((step) => step.state === stepState);
   const items = STEPS.map(({ label }, index) =>
     createElement(
       "li",

@@ -73,16 +73,23 @@ function createRateButton(path, state) {
   });
 }
 
+/** @param {Api.Resubmission} status */
+function isPaused(status) {
+  return status.state === "running" && status.requests_per_second === 0;
+}
+
 /** @param {Api.Resubmission} status @param {string} path @param {boolean} isOperator */
 function renderStatus(status, path, isOperator) {
   const isRunning = status.state === "running";
   return [
     createToolbar(
-      createBadge(isRunning && status.requests_per_second === 0 ? "paused" : status.state),
+      createBadge(isPaused(status) ? "paused" : status.state),
       isRunning && renderMuted(`${formatCount(status.requests_per_second)} requests per second and shard`),
       isOperator && status.state !== "done" && createRateButton(path, status.state),
     ),
-    isRunning && status.waiting_for.length > 0 && createNotice("info", `Waiting for ${status.waiting_for.join(", ")}.`),
+    isRunning &&
+      status.waiting_for.length > 0 &&
+      createNotice("info", `Shards that have not finished: ${status.waiting_for.join(", ")}.`),
     createDescriptionList("metrics", {
       Undone: formatCount(status.undone_requests),
       Running: formatCount(status.running),
@@ -124,11 +131,13 @@ function renderLists(context, path) {
 export function renderResubmitTab(context) {
   const path = `${context.path}/resubmission`;
   const lists = createSlot(context.signal);
-  let renderedState = "not_started";
+  let wasSettled = false;
   /** @param {Api.Resubmission} status */
   function renderResubmission(status) {
-    if (status.state !== renderedState) lists.show((signal) => renderLists({ ...context, signal }, path));
-    renderedState = status.state;
+    // While requests run, a page would be stale at once.
+    const isSettled = status.state === "done" || (isPaused(status) && status.running === 0);
+    if (isSettled !== wasSettled) lists.show((signal) => isSettled && renderLists({ ...context, signal }, path));
+    wasSettled = isSettled;
     return renderStatus(status, path, context.isOperator);
   }
   const view = createAsyncView(

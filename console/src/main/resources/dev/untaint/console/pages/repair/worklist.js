@@ -22,7 +22,13 @@ import { formatCount, formatQuantity, renderMuted, renderText, renderTime } from
 const FILTERS = [
   { name: "service", label: "Service" },
   { name: "type", label: "Type" },
-  createChoiceFilter("status", "Status", ["irreversible", "unknown", "compensation_failed"]),
+  createChoiceFilter("status", "Status", [
+    "irreversible",
+    "unknown",
+    "compensation_failed",
+    "changed_effect",
+    "compensated_effect",
+  ]),
   { name: "open", label: "Sign-off", options: { "": "any", true: "open" } },
 ];
 
