@@ -8,7 +8,7 @@ import { CHART_WIDTH, createChart, createLabel, createTooltip, shortenName, sumV
 /** Smaller flows are only counted. */
 const MAX_FLOW_COUNT = 16;
 const LEFT = 200;
-const RIGHT = CHART_WIDTH - 244;
+const RIGHT = CHART_WIDTH - 272;
 const MAX_NAME_LENGTH = 29;
 const NODE_WIDTH = 8;
 const NODE_GAP = 18;

@@ -13,7 +13,7 @@ export function createChart(description, height, ...content) {
   );
 }
 
-/** @param {string} text @param {number} x @param {number} y @param {"start" | "middle" | "end"} anchor */
+/** @param {Content} text @param {number} x @param {number} y @param {"start" | "middle" | "end"} anchor */
 export function createLabel(text, x, y, anchor) {
   return createSvgElement("text", { x, y, "text-anchor": anchor, "dominant-baseline": "middle" }, text);
 }
@@ -23,9 +23,9 @@ export function createTooltip(text) {
   return createSvgElement("title", {}, text);
 }
 
-/** @param {string} name @param {number} maxLength */
+/** A shortened name has the full one as its tooltip. @param {string} name @param {number} maxLength */
 export function shortenName(name, maxLength) {
-  return name.length > maxLength ? `${name.slice(0, maxLength - 1)}…` : name;
+  return name.length > maxLength ? [`${name.slice(0, maxLength - 1)}…`, createTooltip(name)] : name;
 }
 
 /** Labels both ends and the middle of a time axis. @param {number} startMillis @param {number} endMillis @param {number} left @param {number} right @param {number} y */
