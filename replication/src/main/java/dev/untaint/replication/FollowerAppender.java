@@ -41,6 +41,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final PeerNetwork network;
     private final Consumer<Throwable> failureListener;
     private final Semaphore newEntrySignal = new Semaphore(0);
+    private final LeaderStallDetector stallDetector = new LeaderStallDetector();
     private volatile @Nullable PeerConnection connection;
 
     FollowerAppender(
@@ -100,6 +101,11 @@ final class FollowerAppender extends LogAppenderBase {
         // Entries are read only after the follower has confirmed its position, so an absent one costs no disk reads.
         boolean isPositionConfirmed = false;
         while (isRunning()) {
+            if (isLeaderStalled()) {
+                // Without heartbeats, the followers elect one of themselves.
+                Thread.sleep(RETRY_DELAY_MILLIS);
+                continue;
+            }
             long nextIndex = getFollower().getNextIndex();
             TermIndex previous = getPrevious(nextIndex);
             if (nextIndex < getRaftLog().getStartIndex() || (previous == null && nextIndex > 0)) {
@@ -114,6 +120,13 @@ final class FollowerAppender extends LogAppenderBase {
                 awaitEntryOrHeartbeat();
             }
         }
+    }
+
+    /** Until its term's first entry commits, a leader applies nothing however far a follower has caught up. */
+    private boolean isLeaderStalled() {
+        long appliedIndex = ((StateMachineDriver) getServer().getStateMachine()).getAppliedIndex();
+        return getServer().getInfo().isLeaderReady()
+                && stallDetector.isStalled(appliedIndex, getFollower().getMatchIndex());
     }
 
     private List<LogEntryProto> readEntries(long firstIndex) throws IOException {

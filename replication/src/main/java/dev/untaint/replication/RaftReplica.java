@@ -33,6 +33,9 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
      */
     CompletableFuture<Void> createCheckpoint();
 
+    /** Replaces the state machine, which has failed with {@code cause}, with one that is restored from the files. */
+    void restartStateMachine(Throwable cause);
+
     ReplicaMetrics getMetrics();
 
     /** Stops the replica and closes its state machine. Blocks: call it off the owner thread, while that still runs. */

@@ -138,6 +138,14 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public void restartStateMachine(Throwable cause) {
+        StateMachineDriver current = driver;
+        if (current != null) {
+            current.handleFailure(cause);
+        }
+    }
+
+    @Override
     public void updatePeers(List<InetSocketAddress> peers) {
         context.network().updatePeers(peers);
     }

@@ -78,6 +78,16 @@ final class StateMachineDriver extends BaseStateMachine {
         runOnOwnerAndWait(this::endLeadership);
     }
 
+    /** Applies and proposes nothing more, and has the supervisor replace the state machine. */
+    void handleFailure(Throwable cause) {
+        isStopped = true;
+        failureListener.accept(cause);
+        Proposer current = proposer;
+        if (current != null) {
+            current.stop();
+        }
+    }
+
     /** Waits for a checkpoint in progress and closes the state machine. Must follow {@link #stop}. */
     void closeMachine() {
         checkpointer.awaitCompletion();
@@ -215,11 +225,6 @@ final class StateMachineDriver extends BaseStateMachine {
         } catch (RejectedExecutionException e) {
             handleFailure(e);
         }
-    }
-
-    private void handleFailure(Throwable cause) {
-        isStopped = true;
-        failureListener.accept(cause);
     }
 
     private void runOnOwnerAndWait(Runnable task) {

@@ -1,6 +1,5 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,6 @@ public interface StateMachineFactory {
      *     that are needed after this call into {@code workingDirectory}
      * @throws IOException if the checkpoint is corrupt; the replica then fetches one from a peer
      */
-    CheckpointedStateMachine create(ReplicatedLog log, Path workingDirectory, @Nullable Path checkpointDirectory)
+    CheckpointedStateMachine create(RaftReplica log, Path workingDirectory, @Nullable Path checkpointDirectory)
             throws IOException;
 }

@@ -187,6 +187,30 @@ class RaftReplicaTest {
     }
 
     @Test
+    void stateMachineThatReportsAFailureIsReplaced() {
+        TestReplica leader = group.awaitLeader();
+        leader.getLog().restartStateMachine(new IllegalStateException("injected failure"));
+
+        group.assertConverges();
+        assertThat(leader.getFactoryCallCount()).isEqualTo(2);
+    }
+
+    @Test
+    void leaderThatAppliesNothingIsReplaced() {
+        TestReplica leader = group.awaitLeader();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        leader.getOwner().execute(release::join);
+        try {
+            group.propose(leader, leader.getLeaderTerm(), 300);
+            TestGroup.waitUntil("another leader", () -> !group.awaitLeader().equals(leader));
+            group.commitCommands(1);
+        } finally {
+            release.complete(null);
+        }
+        group.assertConverges();
+    }
+
+    @Test
     void blockedOwnerThreadBoundsTheBacklog() {
         TestReplica leader = group.awaitLeader();
         TestReplica follower = group.getOthers(leader).getFirst();
