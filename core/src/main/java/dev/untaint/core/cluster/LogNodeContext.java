@@ -19,6 +19,11 @@ public record LogNodeContext(
         long maxClosureSize,
         long maxTracerBytes) {
 
+    public LogNodeContext withEnvironment(Environment other) {
+        return new LogNodeContext(
+                nodeId, topology, other, clusterClock, retentionMillis, maxClosureSize, maxTracerBytes);
+    }
+
     public int getGroup() {
         return NodeIds.getGroup(nodeId);
     }

@@ -5,9 +5,15 @@ import java.util.ArrayDeque;
 /** Runs tasks one after another on the owner thread, so that no callback re-enters the shard and no chain recurses. */
 final class EventQueue {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private Runnable recovery = () -> {};
     private boolean running;
 
-    /** Runs {@code task} now, or after the current task and those already queued. */
+    /** Sets what runs right after a task has thrown, before any other task. */
+    void setRecovery(Runnable recovery) {
+        this.recovery = recovery;
+    }
+
+    /** Runs {@code task} now, or after the current task and those already queued. Rethrows what a task throws. */
     void execute(Runnable task) {
         tasks.add(task);
         if (running) {
@@ -18,6 +24,9 @@ final class EventQueue {
             for (Runnable next = tasks.poll(); next != null; next = tasks.poll()) {
                 next.run();
             }
+        } catch (RuntimeException error) {
+            recovery.run();
+            throw error;
         } finally {
             running = false;
         }

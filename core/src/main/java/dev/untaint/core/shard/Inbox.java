@@ -111,12 +111,13 @@ final class Inbox {
     private void onCallEnded(Call call, CallOutput output) {
         long childId = call.request.id();
         Outcome outcome = output.outcome();
-        if (call.markerPosition == 0 && outcome == Outcome.UNAVAILABLE) {
-            runningIds.remove(childId);
-            return;
-        }
         if (outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE) {
             logFailure(call, output);
+        }
+        if (call.markerPosition == 0 && outcome == Outcome.UNAVAILABLE) {
+            // It is delivered again. A limit on that would lose child requests to a long enough outage.
+            runningIds.remove(childId);
+            return;
         }
         session.stream.awaitDurable(call.markerPosition, () -> {
             runningIds.remove(childId);
@@ -128,7 +129,7 @@ final class Inbox {
         });
     }
 
-    /** The sender's stream records every failure, so the process log may skip those of a burst. */
+    /** The sender's stream records every final failure, so the process log may skip those of a burst. */
     private void logFailure(Call call, CallOutput output) {
         long now = context.getMonotonicMillis();
         if (now >= logMillis) {

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * callback runs on the owner thread.
  *
  * <p>This class owns the stream's life cycle, and a {@link Session} does the work. Memory holds nothing that the stream
- * cannot restore, so the answer to a closed stream or a corrupt store is that to a crash: start a new session.
+ * cannot restore, so the answer to a closed stream, a corrupt store or an unexpected exception is that to a crash:
+ * start a new session.
  *
  * <pre>
  * OPENING -> OPEN -> OPENING ...
@@ -74,6 +75,7 @@ public final class Shard {
         storeWriter = new StoreWriter(context, this::rebuildStore);
         processId = environment.random().nextLong();
         session = new Session(context, storeWriter, this::rebuildStore);
+        context.events.setRecovery(() -> restartSession("has failed with an internal error"));
     }
 
     /** Starts to open the stream. Call it once. */
@@ -300,10 +302,13 @@ public final class Shard {
             finishStop();
             return;
         }
-        session.close(reason);
-        session = new Session(context, storeWriter, this::rebuildStore);
-        openSequence++;
-        requestStream();
+        try {
+            session.close(reason);
+        } finally {
+            session = new Session(context, storeWriter, this::rebuildStore);
+            openSequence++;
+            requestStream();
+        }
     }
 
     private void finishStop() {

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import static dev.untaint.core.shard.FakeService.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.record.Outcome;
@@ -107,6 +108,20 @@ class StreamLifecycleTest extends ShardFixture {
         assertThat(getOutcome(submit("k", "query"))).isEqualTo(Outcome.UNAVAILABLE);
         advance(100);
         assertValue("k", 1);
+    }
+
+    @Test
+    void unexpectedExceptionDiscardsTheSessionAndReleasesItsKeys() {
+        submit("k", "increment");
+        service.define("defective", step -> {
+            step.add("n", 100);
+            throw new IllegalStateException("injected failure");
+        });
+        assertThatThrownBy(() -> submit("k", "defective")).hasMessage("injected failure");
+
+        advance(100);
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        assertValue("k", 2);
     }
 
     @Test

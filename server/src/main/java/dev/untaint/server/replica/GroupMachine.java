@@ -3,12 +3,12 @@ package dev.untaint.server.replica;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.replication.Checkpoint;
+import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +18,15 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     private final SegmentHistory history;
     private final GroupSnapshotFiles files;
 
-    private GroupMachine(LogGroup group, SegmentHistory history, GroupSnapshotFiles files) {
-        super(group);
+    private GroupMachine(LogGroup group, FailureGuard guard, SegmentHistory history, GroupSnapshotFiles files) {
+        super(group, guard);
         this.history = history;
         this.files = files;
     }
 
     static GroupMachine open(
             LogNodeContext node,
-            ReplicatedLog log,
+            RaftReplica log,
             Path workingDirectory,
             @Nullable Path checkpointDirectory,
             boolean indexesEnabled)
@@ -39,7 +39,9 @@ final class GroupMachine extends HostedMachine<LogGroup> {
                 node.topology(),
                 indexesEnabled,
                 error -> log.reportCorruption(error.toString()));
-        return new GroupMachine(new LogGroup(node, log, snapshot, history), history, files);
+        FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
+        LogGroup group = new LogGroup(node.withEnvironment(guard.createEnvironment()), log, snapshot, history);
+        return new GroupMachine(group, guard, history, files);
     }
 
     SegmentHistory getHistory() {
@@ -51,8 +53,8 @@ final class GroupMachine extends HostedMachine<LogGroup> {
         boolean hasRecords = message instanceof ControlMessage.CopyReply
                 || (message instanceof StreamMessage.Append append && append.recordCount() > 0);
         boolean refused = hasRecords && history.getProblem() != null;
-        if (!refused && findMachine() != null) {
-            machine.onMessage(senderNodeId, message);
+        if (!refused) {
+            deliverMessage(group -> group.onMessage(senderNodeId, message));
         }
     }
 

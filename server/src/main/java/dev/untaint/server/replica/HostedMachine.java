@@ -3,15 +3,26 @@ package dev.untaint.server.replica;
 import dev.untaint.core.log.ReplicatedStateMachine;
 import dev.untaint.replication.CheckpointedStateMachine;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A state machine of core as the replicated log sees it. It runs on the owner thread. */
 abstract class HostedMachine<T extends ReplicatedStateMachine> implements CheckpointedStateMachine {
     final T machine;
+    private final FailureGuard guard;
     private boolean closed;
 
-    HostedMachine(T machine) {
+    /** {@code machine} must have been created with the environment of {@code guard}. */
+    HostedMachine(T machine, FailureGuard guard) {
         this.machine = machine;
+        this.guard = guard;
+    }
+
+    /** Passes a message to the machine, unless it has been replaced. */
+    final void deliverMessage(Consumer<T> delivery) {
+        if (!closed) {
+            guard.runTask(() -> delivery.accept(machine));
+        }
     }
 
     /** Returns null once the replica has replaced this machine. */

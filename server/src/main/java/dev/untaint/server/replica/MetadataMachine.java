@@ -3,8 +3,8 @@ package dev.untaint.server.replica;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataSnapshot;
-import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.replication.Checkpoint;
+import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class MetadataMachine extends HostedMachine<Coordinator> {
     private static final String STATE_FILE = "metadata.state";
 
-    MetadataMachine(LogNodeContext node, ReplicatedLog log, @Nullable Path checkpointDirectory) throws IOException {
-        super(new Coordinator(
-                node,
-                log,
-                checkpointDirectory == null
-                        ? MetadataSnapshot.EMPTY
-                        : SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), MetadataSnapshot.class)));
+    private MetadataMachine(Coordinator coordinator, FailureGuard guard) {
+        super(coordinator, guard);
+    }
+
+    static MetadataMachine open(LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory)
+            throws IOException {
+        MetadataSnapshot snapshot = checkpointDirectory == null
+                ? MetadataSnapshot.EMPTY
+                : SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), MetadataSnapshot.class);
+        FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
+        return new MetadataMachine(
+                new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot), guard);
     }
 
     @Override

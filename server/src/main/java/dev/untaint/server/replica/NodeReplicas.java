@@ -102,7 +102,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     1,
                     METADATA_CHECKPOINT_BYTES,
                     (log, _, checkpointDirectory) -> {
-                        MetadataMachine machine = new MetadataMachine(context, log, checkpointDirectory);
+                        MetadataMachine machine = MetadataMachine.open(context, log, checkpointDirectory);
                         metadata = machine;
                         return machine;
                     });
@@ -163,9 +163,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         if (message instanceof ControlMessage.TimeSample sample) {
             context.clusterClock().onSample(senderNodeId, sample);
         } else if (message instanceof ControlMessage.GroupReport report) {
-            Coordinator coordinator = findCoordinator();
-            if (coordinator != null) {
-                coordinator.onReport(senderNodeId, report);
+            MetadataMachine metadataMachine = metadata;
+            if (metadataMachine != null) {
+                metadataMachine.deliverMessage(coordinator -> coordinator.onReport(senderNodeId, report));
             }
         } else if (message instanceof InspectionMessage.Inspected answer) {
             inspections.onAnswer(senderNodeId, answer);
