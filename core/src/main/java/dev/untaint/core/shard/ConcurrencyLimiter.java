@@ -1,5 +1,7 @@
 package dev.untaint.core.shard;
 
+import java.util.Collection;
+
 /**
  * Adapts how many requests of one handler may be in progress; see journal/backpressure.md.
  *
@@ -7,6 +9,9 @@ package dev.untaint.core.shard;
  * or a log failover does not look like that: nothing completes during it, and the number falls after it. The limit then
  * starts at what the measured throughput clears within the target latency, falls in slow windows, rises in others, and
  * is lifted once it refuses nothing.
+ *
+ * <p>Handlers share the shard's queues, so the one that tolerates the most latency would starve the others. While any is
+ * slow, those that admit the largest share of their requests therefore lower their limits first.
  */
 final class ConcurrencyLimiter {
     static final long WINDOW_MILLIS = 100;
@@ -16,6 +21,7 @@ final class ConcurrencyLimiter {
     private static final long OVERLOAD_MILLIS = 400;
     private static final int RELEASE_WINDOWS = 20;
     private static final int MIN_LIMIT = 64;
+    private static final double SHARE_TOLERANCE = 0.8;
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
     private int limit = UNLIMITED;
@@ -29,7 +35,8 @@ final class ConcurrencyLimiter {
     private int slowCount;
     private long latencySumMillis;
     private boolean saturated;
-    private boolean refused;
+    private int admittedCount;
+    private int refusedCount;
 
     private int quietWindows;
     private long windowStartMillis;
@@ -40,10 +47,11 @@ final class ConcurrencyLimiter {
 
     boolean tryAcquire() {
         if (activeCount >= limit) {
-            refused = true;
+            refusedCount++;
             return false;
         }
         activeCount++;
+        admittedCount++;
         return true;
     }
 
@@ -61,18 +69,48 @@ final class ConcurrencyLimiter {
         activeCount--;
     }
 
-    void endWindow(long nowMillis) {
+    /** Ends the window of all limiters of one shard. */
+    static void endWindows(Collection<ConcurrencyLimiter> limiters, long nowMillis) {
+        boolean anySlow = false;
+        double maxShare = 0;
+        for (ConcurrencyLimiter limiter : limiters) {
+            if (limiter.isCongested(nowMillis)) {
+                anySlow |= limiter.isSlow(nowMillis);
+                maxShare = Math.max(maxShare, limiter.limit > MIN_LIMIT ? limiter.getAdmittedShare() : 0);
+            }
+        }
+        for (ConcurrencyLimiter limiter : limiters) {
+            limiter.endWindow(nowMillis, anySlow, maxShare);
+        }
+    }
+
+    private boolean isSlow(long nowMillis) {
         // A window that ends late means that the event loop is saturated, even if nothing has completed.
         boolean late = nowMillis - windowStartMillis > MIN_TARGET_MILLIS + WINDOW_MILLIS;
-        boolean slow = late || 4 * slowCount > completedCount;
-        windowStartMillis = nowMillis;
+        return late || 4 * slowCount > completedCount;
+    }
+
+    /** Returns whether this limiter refuses requests while the admitted ones queue. */
+    private boolean isCongested(long nowMillis) {
+        return refusedCount > 0
+                && completedCount > 0
+                && (isSlow(nowMillis) || 2 * latencySumMillis > targetMillis * completedCount);
+    }
+
+    private double getAdmittedShare() {
+        return (double) admittedCount / (admittedCount + refusedCount);
+    }
+
+    private void endWindow(long nowMillis, boolean anySlow, double maxShare) {
+        boolean refused = refusedCount > 0;
         if (saturated) {
             limit = Math.max(1, Math.min(limit, MIN_LIMIT + activeCount) / 2);
         } else if (limit == UNLIMITED) {
-            detectOverload(slow, nowMillis);
+            detectOverload(isSlow(nowMillis), nowMillis);
         } else if (refused && completedCount > 0) {
-            adjustLimit(slow);
+            adjustLimit(anySlow && isCongested(nowMillis), maxShare);
         }
+        windowStartMillis = nowMillis;
         if (completedCount > 0) {
             baselineMillis = Math.min(baselineMillis, latencySumMillis / completedCount);
             targetMillis = Math.max(MIN_TARGET_MILLIS, BASELINE_FACTOR * baselineMillis);
@@ -85,7 +123,8 @@ final class ConcurrencyLimiter {
         slowCount = 0;
         latencySumMillis = 0;
         saturated = false;
-        refused = false;
+        admittedCount = 0;
+        refusedCount = 0;
     }
 
     private void detectOverload(boolean slow, long nowMillis) {
@@ -110,11 +149,11 @@ final class ConcurrencyLimiter {
         streakCompletedCount = 0;
     }
 
-    private void adjustLimit(boolean slow) {
+    private void adjustLimit(boolean slow, double maxShare) {
         if (!slow || limit < MIN_LIMIT) {
             boolean farBelowTarget = 4 * latencySumMillis < targetMillis * completedCount;
             limit += Math.max(1, farBelowTarget ? limit / 2 : limit / 10);
-        } else if (activeCount <= limit) {
+        } else if (activeCount <= limit && getAdmittedShare() >= SHARE_TOLERANCE * maxShare) {
             // Requests beyond the limit were admitted before it, and say nothing about it.
             limit = Math.max(MIN_LIMIT, limit - limit / 10);
         }

@@ -133,7 +133,7 @@ final class Ingress {
     void onTick(long nowMillis) {
         if (nowMillis >= windowEndMillis) {
             windowEndMillis = nowMillis + ConcurrencyLimiter.WINDOW_MILLIS;
-            limiters.values().forEach(limiter -> limiter.endWindow(nowMillis));
+            ConcurrencyLimiter.endWindows(limiters.values(), nowMillis);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.untaint.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,33 @@ class ConcurrencyLimiterTest {
     }
 
     @Test
+    void handlerWithAHigherTargetLatencyDoesNotStarveAnother() {
+        record Request(int handler, long startMillis) {}
+        List<ConcurrencyLimiter> limiters = List.of(limiter, new ConcurrencyLimiter());
+        long[] logWaitMillis = {0, 130};
+        long[] completedCounts = new long[2];
+        ArrayDeque<Request> requests = new ArrayDeque<>();
+        for (nowMillis = 1; nowMillis <= 20_000; nowMillis++) {
+            for (int index = 0; index < (nowMillis < 1_000 ? 6 : 3 * CAPACITY); index++) {
+                if (limiters.get(index % 2).tryAcquire()) {
+                    requests.add(new Request(index % 2, nowMillis));
+                }
+            }
+            for (int index = 0; index < CAPACITY && !requests.isEmpty(); index++) {
+                Request request = requests.remove();
+                long latencyMillis = nowMillis - request.startMillis() + logWaitMillis[request.handler()];
+                limiters.get(request.handler()).release(latencyMillis, false);
+                completedCounts[request.handler()] += nowMillis > 10_000 ? 1 : 0;
+            }
+            if (nowMillis % ConcurrencyLimiter.WINDOW_MILLIS == 0) {
+                ConcurrencyLimiter.endWindows(limiters, nowMillis);
+            }
+        }
+        assertThat(completedCounts[0]).isGreaterThan(3_500L * CAPACITY);
+        assertThat(completedCounts[1]).isGreaterThan(3_500L * CAPACITY);
+    }
+
+    @Test
     void stallAtNormalLoadRefusesNothing() {
         for (int stallMillis : new int[] {250, 2_000}) {
             runLoad(1_000, 8, CAPACITY);
@@ -54,7 +82,7 @@ class ConcurrencyLimiterTest {
             assertThat(IntStream.range(0, 1_000).allMatch(_ -> limiter.tryAcquire()))
                     .isTrue();
             nowMillis += 500;
-            limiter.endWindow(nowMillis);
+            ConcurrencyLimiter.endWindows(List.of(limiter), nowMillis);
         }
         assertThat(limiter.tryAcquire()).isFalse();
     }
@@ -63,7 +91,7 @@ class ConcurrencyLimiterTest {
     void downstreamSaturationLowersTheLimitAtOnce() {
         assertThat(limiter.tryAcquire()).isTrue();
         limiter.release(1, true);
-        limiter.endWindow(0);
+        ConcurrencyLimiter.endWindows(List.of(limiter), 0);
         assertThat(IntStream.range(0, 100).filter(_ -> limiter.tryAcquire())).hasSize(32);
     }
 
@@ -85,7 +113,7 @@ class ConcurrencyLimiterTest {
             }
             maxQueueLength = Math.max(maxQueueLength, queue.size());
             if (nowMillis % ConcurrencyLimiter.WINDOW_MILLIS == 0) {
-                limiter.endWindow(nowMillis);
+                ConcurrencyLimiter.endWindows(List.of(limiter), nowMillis);
             }
         }
         return new Totals(refusedCount, timelyCount, maxQueueLength);
