@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Closed-loop commands on the {@code script} application. Each increments a counter on {@code s0}, and on {@code s1}
@@ -19,10 +20,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
 final class CounterLoad implements AutoCloseable {
     static final int KEY_COUNT = 32;
     private static final int THREAD_COUNT = 4;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private final ServiceClient client;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicLongArray acknowledgedCounts = new AtomicLongArray(KEY_COUNT);
+    private final AtomicLongArray sentCounts = new AtomicLongArray(KEY_COUNT);
     private final Collection<String> failures = new ConcurrentLinkedQueue<>();
     private final AtomicLong requestCount = new AtomicLong();
     private final AtomicLong maxLatencyNanos = new AtomicLong();
@@ -44,6 +47,7 @@ final class CounterLoad implements AutoCloseable {
             int index = (int) (requestCount.getAndIncrement() % KEY_COUNT);
             String key = getKey(index);
             var ops = Op.toJson(Op.add("count", 1), Op.call(key, Op.add("called", 1)), Op.send(key, Op.add("sent", 1)));
+            sentCounts.incrementAndGet(index);
             long startNanos = System.nanoTime();
             try {
                 CallResponse response = client.call("user", "s0", key, "command", Map.of("ops", ops));
@@ -51,6 +55,7 @@ final class CounterLoad implements AutoCloseable {
                 acknowledgedCounts.incrementAndGet(index);
             } catch (RuntimeException | InterruptedException e) {
                 failures.add(e.toString());
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
             maxLatencyNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
         }
@@ -63,6 +68,10 @@ final class CounterLoad implements AutoCloseable {
 
     long getAcknowledgedCount(int keyIndex) {
         return acknowledgedCounts.get(keyIndex);
+    }
+
+    long getSentCount(int keyIndex) {
+        return sentCounts.get(keyIndex);
     }
 
     Collection<String> getFailures() {

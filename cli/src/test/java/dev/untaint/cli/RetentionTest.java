@@ -1,0 +1,76 @@
+package dev.untaint.cli;
+
+import static dev.untaint.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.client.Selector;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class RetentionTest {
+    private static final Duration RETENTION = Duration.ofSeconds(5);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void openRepairPinsHistoryWhichThenExpiresIntoABaseState() throws Exception {
+        ClusterSpec.Builder spec = ClusterSpec.builder("script")
+                .service("s0", 1)
+                .settings(Map.of("retention_seconds", RETENTION.toSeconds()));
+        try (TestCluster cluster = TestCluster.start(directory, new ScriptApplication(), spec)) {
+            Instant start = Instant.now();
+            addToBalance(cluster, "early-attacker", 100);
+            addToBalance(cluster, "attacker", 1_000);
+            addToBalance(cluster, "user", 1);
+            String planId = cluster.plan(new Selector("attacker", start.minusMillis(100), null, null, null))
+                    .getId();
+
+            Thread.sleep(RETENTION.plusSeconds(3));
+            assertThat(countHistorySteps(cluster)).isEqualTo(3);
+            assertThat(cluster.apply(planId).getChangedFields()).isEqualTo(1);
+
+            await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
+            assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "early-attacker")
+                            .requireFailure())
+                    .contains("past retention", "the oldest time that the history covers is");
+
+            cluster.getNodes().stopNode("s0-0");
+            Files.move(cluster.getClusterFile().getNode("s0-0").dataDirectory(), directory.resolve("lost-disk"));
+            cluster.getNodes().up();
+            assertThat(callScript(cluster, "auditor", "query", Map.of("op", "get", "field", "balance"))
+                            .asLong())
+                    .isEqualTo(101);
+        }
+    }
+
+    private static long countHistorySteps(TestCluster cluster) throws InterruptedException {
+        return cluster.getAdminClient().getList("/v1/history").stream()
+                .filter(line -> line.path("type").asString().equals("step"))
+                .count();
+    }
+
+    private static void addToBalance(TestCluster cluster, String principal, long delta) throws InterruptedException {
+        callScript(cluster, principal, "command", Map.of("op", "add", "field", "balance", "delta", delta));
+    }
+
+    private static JsonNode callScript(TestCluster cluster, String principal, String handler, Map<String, ?> op)
+            throws InterruptedException {
+        return cluster.getServiceClient()
+                .call(principal, "s0", "account", handler, Map.of("ops", List.of(op)))
+                .requireSuccess()
+                .body()
+                .at("/results/0");
+    }
+}
