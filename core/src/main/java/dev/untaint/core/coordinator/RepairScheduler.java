@@ -155,7 +155,8 @@ final class RepairScheduler {
             if (!applying) {
                 keepPlanTraced(repair.id());
             }
-            long durationMillis = node.clusterClock().getMillis() - repair.createdMillis();
+            // The creation time is that of the later of two clocks, so it can be ahead of the cluster time.
+            long durationMillis = Math.max(0, node.clusterClock().getMillis() - repair.createdMillis());
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis)));
         } else if (repair.state() instanceof Repair.Queued queued
                 && counts.taintedRequests() > queued.maxTaintedRequests()) {

@@ -10,8 +10,8 @@ import java.util.Collection;
  * starts at what the measured throughput clears within the target latency, falls in slow windows, rises in others, and
  * is lifted once it refuses nothing.
  *
- * <p>Handlers share the shard's queues, so the one that tolerates the most latency would starve the others. While any is
- * slow, those that admit the largest share of their requests therefore lower their limits first.
+ * <p>Handlers share the shard's queues, so the one that tolerates the most latency would starve the others. While any
+ * is slow, those that admit the largest share of their requests therefore lower their limits first.
  */
 final class ConcurrencyLimiter {
     static final long WINDOW_MILLIS = 100;
