@@ -37,6 +37,10 @@ safeguard at a time was removed, with 1,000 seeds each:
 | draining running effect attempts | 0. Effects run at least once anyway; the drain only avoids a duplicate. |
 | dropping given-up effects at recovery | 0. They are also dropped when they fall due. |
 
+Sweeps of 16,000 and 30,000 seeds found two defects. A new shard reported readiness and no pending effects between its
+takeover and its recovery. And any shard whose base state changed during a rebuild forgot its next fetch and never
+recovered, which does not depend on growth. After both fixes, seeds 0-9,999 pass, with 27,256 changes and 17,157 repairs.
+
 ## Measurements
 
 On loopback, on a shared 32-core machine with a load average of 26, under 400 commands a second. docs/operations.md has
@@ -44,7 +48,7 @@ the table. Three moves copied 810,000 steps at 260,000-370,000 steps/s (10-15 MB
 28 MB/s. One page of 512 KiB is in flight at a time, and the source decodes every record of the group.
 
 The longest latency around a handover, which bounds the hold, was 24-74 ms for moves and 94-123 ms for splits, against
-11-26 ms without a change. In `GrowthTest`, whose nodes have no AOT cache, two runs had 39-201 ms and 298-486 ms. The
+11-26 ms without a change. In `GrowthTest`, whose nodes have no AOT cache, three runs had 39-211 ms and 298-486 ms. The
 new shard's cold JVM is the likely cause, but that was not profiled.
 
 Not measured: a history that exceeds the page cache, several machines, and a copy at peak load.
