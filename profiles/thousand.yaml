@@ -2,19 +2,21 @@
 seed: 1
 cluster:
   services: 70
-  log_groups: 12
+  log_groups: 24
   default_shards: 10
   shards: {gateway: 130, config: 1, catalog: 60, seller: 20, loyalty: 14, inventory: 20, order: 25, payment: 15,
     pricing: 20, ledger: 45, payout: 10, notification: 20, support0: 35, support1: 20, support2: 15}
-  service_jvm_options: [-Xms128m]
-  log_jvm_options: [-Xms1g, -Xmx8g]
+  # A thousand optimizing compilers would take more CPU than the load.
+  service_jvm_options: [-Xms192m, -Xmx600m, -Xmn64m, -XX:TieredStopAtLevel=1, -XX:ReservedCodeCacheSize=48m,
+    -XX:CICompilerCount=1]
+  log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
 population:
   sellers: 6000
   listings_per_seller: 40
   buyers: 1000000
 traffic:
   requests_per_second: 45000
-  generator_threads: 4
+  generator_threads: 2
   query_share: 0.8
   config_read_share: 0.3
   key_skew: 0.6
@@ -33,7 +35,7 @@ traffic:
     set_setting: 0.01
 history:
   commands: 10000000
-  concurrency: 2000
+  concurrency: 6000
 attack:
   payout_rates: 4500
   loyalty_balances: 1440

@@ -51,7 +51,7 @@ class WorkloadTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"demo", "small", "medium", "full", "explosion", "thousand"})
+    @ValueSource(strings = {"demo", "small", "medium", "full", "explosion", "distributed", "thousand"})
     void liveTrafficHasTheSpecifiedShape(String profileName) {
         var workload = new Workload(ProfileReader.readPackaged(profileName, Map.of()));
         List<UserRequest> requests =
