@@ -34,6 +34,9 @@ Over all 24 s of the last run, with the onset, goodput was 82% of capacity. Kill
 refused and failed nothing, with a p99 of 0.8 s in that second. In another overload run, the live heap of the ingress
 shard was 152 and 148 MB, 10 s apart, against 128 MB before it.
 
+[The independent check](independent-check.md) repeated the overload on separate machines, and got 46% of capacity. It also
+made the handlers share a shard evenly.
+
 ## Wrong guesses
 
 - The stuck requests looked like the limiter's fault. They were in the kernel's accept queue: Netty's epoll listener took
