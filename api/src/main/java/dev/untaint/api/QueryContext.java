@@ -49,8 +49,8 @@ public interface QueryContext extends FieldReader {
     <O> O call(QueryRef<Void, O> handler, String key);
 
     /**
-     * Ends the step, and calls a service that embeds its shard, over the application's own HTTP client. What that server
-     * runs with the given headers is a part of this request.
+     * Ends the step, and calls a service that embeds its shard, over the application's own HTTP client. What that
+     * server runs with the given headers is a part of this request.
      *
      * @throws UntaintException if the server never uses the headers, or does not answer within 30 s
      */

@@ -47,7 +47,8 @@ final class BenchAgentCommand {
             @Mixin DirectoryOption directory,
             @Option(names = "--profile", required = true, paramLabel = "FILE", description = "As for bench.")
                     Path profileFile,
-            @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for bench.") @Nullable Map<String, String> overrides,
+            @Nullable @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for bench.")
+                    Map<String, String> overrides,
             @Parameters(paramLabel = "HOST") String host)
             throws InterruptedException {
         FaultInjector.runOnHost(

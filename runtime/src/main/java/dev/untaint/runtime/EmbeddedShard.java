@@ -42,8 +42,8 @@ public final class EmbeddedShard implements AutoCloseable {
     }
 
     /**
-     * Runs a handler of this shard's service, on whichever shard owns {@code key}, and waits for it. With a context, the
-     * call is a part of the calling service's request. Without, it starts a request, and the handler must be public.
+     * Runs a handler of this shard's service, on whichever shard owns {@code key}, and waits for it. With a context,
+     * the call is a part of the caller's request. Without, it starts a request, and the handler must be public.
      *
      * @throws UntaintException if the call fails
      */

@@ -89,7 +89,8 @@ public final class Plots {
 
     private static String stackCharts(List<Chart> charts) {
         var svg = new StringBuilder(("<svg xmlns='http://www.w3.org/2000/svg' width='%d' height='%d' "
-                        + "font-family='sans-serif' font-size='13'>\n<rect width='100%%' height='100%%' fill='white'/>\n")
+                        + "font-family='sans-serif' font-size='13'>\n"
+                        + "<rect width='100%%' height='100%%' fill='white'/>\n")
                 .formatted(Chart.WIDTH, Chart.HEIGHT * charts.size()));
         for (int index = 0; index < charts.size(); index++) {
             svg.append("<g transform='translate(0 %d)'>\n%s</g>\n"

@@ -122,10 +122,6 @@ public final class RecordView {
     }
 
     /** Only for steps, like the getters that follow. */
-    public long getParentId() {
-        return parentId;
-    }
-
     public ByteSlice getPrincipal() {
         return principal;
     }

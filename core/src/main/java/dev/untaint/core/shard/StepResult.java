@@ -18,8 +18,8 @@ public sealed interface StepResult {
     record Sleep(long millis) implements StepResult {}
 
     /**
-     * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step starts
-     * when the host runs its argument there, which it must do in a bounded time.
+     * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step
+     * starts when the host runs its argument there, which it must do in a bounded time.
      */
     record Await(Consumer<Runnable> start) implements StepResult {}
 
