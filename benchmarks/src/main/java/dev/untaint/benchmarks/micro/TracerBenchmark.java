@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -40,6 +41,7 @@ public final class TracerBenchmark {
     /** The records of about 10 ms at peak load, in each group. */
     private static final int TAIL_ROUND_RECORDS = 1_000;
 
+    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(3);
     private static final int UNTOUCHED_COUNT = Integer.getInteger("untouched", 0);
     private static final int DIRTY_COUNT = Integer.getInteger("dirty", 0);
 
@@ -93,12 +95,22 @@ public final class TracerBenchmark {
                 SyntheticHistory generator = new SyntheticHistory(topology, group, history::append);
                 generator.appendAttack(forgedCount);
                 generator.appendSettlements(commandCount, UNTOUCHED_COUNT, DIRTY_COUNT);
+                waitUntilIdle();
                 history.captureCheckpoint().writeTo(Files.createDirectories(checkpoint));
             }
             return history;
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    /** The generator outruns the merges. Their backlog would be in the checkpoint, and compete with every run. */
+    private static void waitUntilIdle() {
+        Duration before;
+        do {
+            before = getCpuTime();
+            LockSupport.parkNanos(IDLE_CHECK_INTERVAL.toNanos());
+        } while (getCpuTime().minus(before).compareTo(IDLE_CHECK_INTERVAL.dividedBy(10)) > 0);
     }
 
     private void measureRun(List<SegmentHistory> histories, int threadCount) {
