@@ -1,0 +1,57 @@
+# Repairs on many machines
+
+**Problem.** `full.yaml` had only run at a fraction of its load, on one machine. This entry records what broke on the way to the
+figures in [Performance](../docs/performance.md), whose machines these are. Every figure is a single run. "Unverified" marks a run whose
+verification did not finish, so it guided the work and is not a result.
+
+## What broke at each size
+
+| size | symptom | cause | change |
+|---|---|---|---|
+| 86 shards, 14 machines, 1 generator | The history loaded at 17,000 requests/s. | A machine's tunnel passes about 55,000 packets/s, and each request is at least one. | `bench-agent load`, on four machines |
+| the same with 4 generators | Loading fell to about 4,000 requests/s. | Clients retried a 429 every 20 ms. That filled the gateways' tunnels, latency rose, and the limiter refused more. | exponential backoff, and a gateway shard per machine: 31,000 requests/s |
+| 130 shards, 4 groups | The longest hold was 1,493 ms, after a fenced round of 221 ms. | See [the compiler](#the-compiler). | trap limits of 0 |
+| | Exporting 21 million steps took 48 s. | 7 GB of JSON went through one log node's tunnel. | `compression=zstd`, and reports read per group: 104 million steps in 110 s |
+| 12 groups on 12 machines | Three machines had two leaders, and three had none. | A JVM that started 750 ms late lost its group's first election. | The other replicas wait 2.5 s. One start in three still misplaced 1 leader of 24. |
+| | Tracing took 13.3 s, while most leaders used one core (unverified). | Two `seller` shards found most members, and their groups shared machines. | a shard of each busy service in every group |
+| | The sweep took 8.2 s (unverified). | 8 `ledger` shards had about 170,000 keys each, on saturated machines. | 48 shards: 2.5 s |
+| 1,000 shards, 66 machines, 12 groups | The run started again after 7 s. | G1 grew a heap under `-XX:+AlwaysPreTouch`. That pause took 1,261 ms and deposed a leader. | `-Xms` equal to `-Xmx` |
+| | Two fences were aborted, and the hold was 4,785 ms. | The hottest keys' shards shared saturated 4-core machines with 11 others. Query p99 was 1 s before the repair. | 89 machines, of which the 6 hottest shards have their own |
+| 264 shards | A verification failed at its last stage. | A service machine was lost, with its shards. | none: the run was repeated |
+
+The 1,000-shard run on 66 machines was verified: 2,411,546 requests in 41.7 s, at a throughput ratio of 0.63.
+
+## Changes to the repair
+
+| run | groups, shards | tainted | trace | stage | fence | sweep | total, s |
+|---|---|---|---|---|---|---|---|
+| history of 1.5 million commands | 4, 130 | 569,395 | 3.7 | 2.6 | 0.26 | 4.1 | 10.7 |
+| full history (unverified) | 12, 130 | 2,352,930 | 13.5 | 3.6 | 0.13 | 8.4 | 25.5 |
+| with the changes below (unverified) | 24, 264 | 2,310,882 | 5.5 | 0.7 | 0.12 | 2.6 | 8.9 |
+
+A run took six minutes, so these changes went into one together with the layout, and none has a gain measured alone:
+
+- **Staging during the first round.** Members are saved and effects are fed while the tracers run. Compensations wait until a tracer is
+  idle, because most would be replaced. The first staging round fell from 2,821 to 465 ms. Feeds also got twice the window.
+- **Larger batches.** A phase accepts up to 16,384 members per thread, not 1,024. A group loads what it receives before it searches
+  further, so with small batches the groups that find the members had the least time for it.
+- **More groups.** Each group still looks up every member, so the leaders together used about 520 CPU seconds. Compiling the tracer took
+  2 to 3 cores of each for the first 3 s.
+
+**Prefetching failed.** Copying records was 26% of a leader's samples, so we touched the next 32 records of a field before reading them.
+In one repair, the 12 leaders with it used 22.0 CPU seconds each, and the 12 without it 21.5. It was removed.
+
+## The compiler
+
+At the first activation, shards with almost no compensations used 1.2 to 2.3 cores for 2 s, although their event loop is one thread. We
+took that for recompilation: C2 compiles a branch that was never taken, such as "is a fence up?", as a trap, and the first repair takes them all, in
+every shard at once. We did not confirm it with a compilation log.
+
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes C2 compile those branches. `distributed.yaml` sets it. It is not the default, since
+its cost in CPU per call was not measured alone.
+
+## Pacing
+
+The tracer leaves two cores of its machine to the log, and the sweep yields to live calls after each batch. Nothing more was added.
+Tracing raised the median latency of commands from about 115 to at most 160 ms. What hurts is the first second after the activation, when
+every shard sweeps and compiles: 4-core machines that were 60% busy before then had no idle time. Slower sweeps would trade `repair_seconds` for it.
