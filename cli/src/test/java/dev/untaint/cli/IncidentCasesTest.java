@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,29 @@ class IncidentCasesTest {
                 assertThat(forgetful.run("repair plan " + selector).requireFailure())
                         .contains("past retention", "the oldest time that the history covers");
             }
+        }
+    }
+
+    @Test
+    void refusesToTraceWithoutTracking() throws Exception {
+        try (var untracked =
+                new MarketplaceCluster(directory.resolve("untracked"), Map.of("tracking_enabled", false))) {
+            untracked.call("attacker", SET_RATE, "shop", 9L);
+
+            for (String command : List.of("repair plan", "contain")) {
+                assertThat(untracked.run(command, "--principal", "attacker").requireFailure())
+                        .contains("tracking_enabled=false");
+            }
+        }
+    }
+
+    @Test
+    void restrictsDataDirectoriesToTheirOwner() throws Exception {
+        try (Stream<Path> dataDirectories = Files.list(directory.resolve("cluster/data"))) {
+            assertThat(dataDirectories)
+                    .hasSize(9)
+                    .allSatisfy(dataDirectory -> assertThat(Files.getPosixFilePermissions(dataDirectory))
+                            .isEqualTo(PosixFilePermissions.fromString("rwx------")));
         }
     }
 

@@ -2,9 +2,13 @@ package dev.untaint.config;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
 /** One node of the cluster file. The JSON member {@code role} selects the subtype. */
@@ -44,6 +48,21 @@ public sealed interface NodeConfig permits LogNodeConfig, ServiceNodeConfig {
     /** Returns the resolved address that the node's HTTP server binds. */
     default InetSocketAddress getHttpAddress() {
         return new InetSocketAddress(host(), getBaseUrl().getPort());
+    }
+
+    /**
+     * Creates {@link #dataDirectory} with mode 700, because it holds the services' keys and values unencrypted. An
+     * existing directory keeps its mode. Parents get the default mode, since nodes of other users may share them.
+     */
+    default void createDataDirectory() {
+        try {
+            Files.createDirectories(dataDirectory().resolveSibling(""));
+            Files.createDirectories(
+                    dataDirectory(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create data_directory " + dataDirectory() + ": " + e, e);
+        }
     }
 
     default boolean isOnLoopback() {

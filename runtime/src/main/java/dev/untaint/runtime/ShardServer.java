@@ -68,6 +68,7 @@ public final class ShardServer implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new InvalidConfigException(
                         "application '%s' has no service '%s'".formatted(application.name(), node.service())));
+        node.createDataDirectory();
         ShardServer server = new ShardServer(clusterFile, node, httpCallsEnabled);
         try {
             server.open(cluster, node, service);

@@ -21,6 +21,7 @@ public final class LogNode implements AutoCloseable {
     /** Binds the node's ports and returns. The replicas join their groups in the background. */
     public static LogNode start(Path clusterFile, String nodeName) {
         LogNodeConfig config = ClusterFile.read(clusterFile).getLogNode(nodeName);
+        config.createDataDirectory();
         LogNode node = new LogNode();
         try {
             node.startParts(clusterFile, config);

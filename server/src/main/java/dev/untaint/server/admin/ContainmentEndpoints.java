@@ -59,6 +59,7 @@ final class ContainmentEndpoints {
     }
 
     private void containPrincipal(Context context) {
+        local.requireTracking();
         ContainRequest request = Json.readBody(context, ContainRequest.class);
         String principal = requirePrincipal(request.principal);
         String from = request.from;

@@ -55,6 +55,13 @@ final class LocalReplicas {
         return readCoordinator(coordinator -> read.apply(Objects.requireNonNull(coordinator.findPolicyControl())));
     }
 
+    /** Throws 409 if dependencies are not recorded: a trace would then return an incomplete closure. */
+    void requireTracking() {
+        if (!replicas.isTrackingEnabled()) {
+            throw ApiException.createConflict("the cluster has tracking_enabled=false, so no request can be traced");
+        }
+    }
+
     /** Returns no warnings on a node that does not lead the metadata group. */
     List<String> listActivityWarnings(Repair repair) {
         return call(result -> {

@@ -89,6 +89,7 @@ final class RepairEndpoints {
     }
 
     private void createRepair(Context context, CreateRequest request) throws Exception {
+        local.requireTracking();
         SelectorJson terms = requireSelector(request.selector);
         String key = Objects.requireNonNullElse(request.idempotencyKey, "");
         if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {

@@ -82,7 +82,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public void start() throws IOException {
         host.start(this);
-        boolean indexesEnabled = clusterFile.settings().trackingEnabled();
+        boolean indexesEnabled = isTrackingEnabled();
         startReplica(
                 "log-" + config.group(),
                 LogNodeConfig::replicationPort,
@@ -201,6 +201,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public ShardInspections getInspections() {
         return inspections;
+    }
+
+    public boolean isTrackingEnabled() {
+        return clusterFile.settings().trackingEnabled();
     }
 
     public Path getDataDirectory() {
