@@ -76,7 +76,7 @@ therefore takes as much CPU as the disk allows. `minEntryInterval` trades it for
 
 ## Limits
 
-- A leader whose disk hangs without an error keeps sending heartbeats, so it is not replaced.
+- A leader whose disk hangs without an error was not replaced at first: see [the independent check](independent-check.md).
 - Ratis does not fsync the directory after it creates a segment. That relies on the file system making a new file's
   name durable with the file, as ext4 does.
 - Stopping Ratis takes up to 1 s, which each checkpoint installation pays.
