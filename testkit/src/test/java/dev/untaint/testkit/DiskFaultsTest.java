@@ -45,6 +45,10 @@ class DiskFaultsTest {
     void healsAFlippedBitAndAppliesEachCommandOnceAfterAllNodesCrash() throws Exception {
         CounterLoad load = new CounterLoad(cluster.getNodes().getClusterFile());
         try (load) {
+            // A graceful stop flushes the store, which each crash then leaves behind the log.
+            waitUntil("an acknowledgement", () -> load.getAcknowledgedCount(0) > 0);
+            cluster.getNodes().stop("s0-0");
+            cluster.getNodes().up();
             for (String value : List.of("in the Raft log", "in a checkpoint")) {
                 cluster.runCommand("user", KEY, Op.set("note", value));
                 if (value.equals("in a checkpoint")) {
