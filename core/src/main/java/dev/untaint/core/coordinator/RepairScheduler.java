@@ -159,6 +159,7 @@ final class RepairScheduler {
             long durationMillis = Math.max(0, node.clusterClock().getMillis() - repair.createdMillis());
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis)));
         } else if (repair.state() instanceof Repair.Queued queued
+                && run.isCountedAfterApply()
                 && counts.taintedRequests() > queued.maxTaintedRequests()) {
             proposeCommand(new MetadataCommand.Suspend(
                     repair.id(),

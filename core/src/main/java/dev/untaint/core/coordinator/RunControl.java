@@ -56,6 +56,7 @@ final class RunControl {
     private long convergenceMillis;
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
     private @Nullable TraceCounts completeCounts;
+    private boolean countedAfterApply;
     private List<String> lastAbortCauses = List.of();
 
     RunControl(Stamp id, ControlMessage.RunSetup setup, GroupReports groups, boolean applying, long nowMillis) {
@@ -82,6 +83,11 @@ final class RunControl {
     /** Returns the counts of the last complete round, or null if there is none. */
     @Nullable TraceCounts getCompleteCounts() {
         return completeCounts;
+    }
+
+    /** Returns whether the last complete round began after the apply. The counts of a plan's round can be stale. */
+    boolean isCountedAfterApply() {
+        return countedAfterApply;
     }
 
     TraceCounts getCounts() {
@@ -122,6 +128,7 @@ final class RunControl {
             return;
         }
         completeCounts = getCounts();
+        countedAfterApply = phase != RunPhase.TRACE;
         if (applying) {
             LOG.info(
                     "Repair {}: round {} ({}) took {} ms, {}",
