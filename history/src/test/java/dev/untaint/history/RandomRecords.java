@@ -25,6 +25,11 @@ final class RandomRecords {
 
     private static final int RECENT_REQUEST_COUNT = 30;
 
+    /** A contained principal's request has no step. The golden files depend on this list. */
+    private static final List<Outcome> OUTCOMES = Stream.of(Outcome.values())
+            .filter(outcome -> outcome != Outcome.PRINCIPAL_CONTAINED)
+            .toList();
+
     private final Random random;
     private final List<RequestInfo> requests = new ArrayList<>();
     private long timeMillis = Ids.START_MILLIS + 1_000_000;
@@ -75,7 +80,7 @@ final class RandomRecords {
                 createList(this::createOp),
                 random.nextInt(4) == 0 ? createBytes() : null,
                 random.nextInt(8) == 0 ? timeMillis - 5 : 0,
-                random.nextBoolean() ? null : Outcome.values()[random.nextInt(Outcome.values().length)]);
+                random.nextBoolean() ? null : OUTCOMES.get(random.nextInt(OUTCOMES.size())));
     }
 
     private RequestInfo selectRequest() {
