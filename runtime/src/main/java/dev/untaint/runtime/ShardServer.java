@@ -81,14 +81,10 @@ public final class ShardServer implements AutoCloseable {
 
     /** Runs a call for an {@link EmbeddedShard}. */
     CompletableFuture<CallResponse> submit(CallRequest request, @Nullable String context, boolean queryHandler) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            CompletableFuture<CallResponse> response = new CompletableFuture<>();
-                            adapter.call(request, context, queryHandler, response::complete);
-                            return response;
-                        },
-                        host.getLoop())
-                .thenCompose(response -> response);
+        CompletableFuture<CallResponse> response = new CompletableFuture<>();
+        return CompletableFuture.runAsync(
+                        () -> adapter.call(request, context, queryHandler, response::complete), host.getLoop())
+                .thenCompose(_ -> response);
     }
 
     /** Returns whether the shard has recovered and holds its lease. */
