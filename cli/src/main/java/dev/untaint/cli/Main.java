@@ -1,6 +1,18 @@
 package dev.untaint.cli;
 
 import dev.untaint.benchmarks.BenchmarkException;
+import dev.untaint.cli.benchmark.BenchAgentCommand;
+import dev.untaint.cli.benchmark.BenchCommand;
+import dev.untaint.cli.benchmark.DemoCommand;
+import dev.untaint.cli.cluster.ClusterCommand;
+import dev.untaint.cli.cluster.RunNodeCommand;
+import dev.untaint.cli.cluster.TlsCommand;
+import dev.untaint.cli.incident.AuditCommand;
+import dev.untaint.cli.incident.ContainCommand;
+import dev.untaint.cli.incident.FindCommand;
+import dev.untaint.cli.incident.RepairCommand;
+import dev.untaint.cli.incident.TokenCommand;
+import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.ApiException;
 import dev.untaint.launcher.LaunchException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,8 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.coordinator.AdminToken;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.Json;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -2,6 +2,8 @@ package dev.untaint.server.admin;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;

@@ -3,6 +3,7 @@ package dev.untaint.server.admin;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.replica.NodeReplicas;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

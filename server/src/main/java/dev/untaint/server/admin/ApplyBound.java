@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.server.admin.format.ApiException;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

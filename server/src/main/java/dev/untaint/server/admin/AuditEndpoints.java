@@ -2,6 +2,9 @@ package dev.untaint.server.admin;
 
 import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.Parameters;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;

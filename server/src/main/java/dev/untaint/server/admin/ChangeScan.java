@@ -8,6 +8,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.trace.ClosurePreview;
+import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.replica.ShardInspections;
 import java.util.ArrayList;
 import java.util.Comparator;

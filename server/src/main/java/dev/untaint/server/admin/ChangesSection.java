@@ -1,6 +1,8 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.coordinator.SignOff;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RowFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

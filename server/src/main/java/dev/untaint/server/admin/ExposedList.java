@@ -1,5 +1,7 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,5 +1,8 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;

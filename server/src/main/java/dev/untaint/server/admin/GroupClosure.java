@@ -9,6 +9,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.ClosurePreview;
+import dev.untaint.server.admin.format.ApiException;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.List;

@@ -5,6 +5,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.ExposedQueries;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;

@@ -9,6 +9,8 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.LayoutStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;

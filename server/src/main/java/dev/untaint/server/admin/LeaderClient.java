@@ -3,6 +3,8 @@ package dev.untaint.server.admin;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.HttpStatus;

@@ -8,6 +8,7 @@ import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.http.Context;
 import java.util.List;

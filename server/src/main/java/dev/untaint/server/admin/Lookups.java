@@ -1,5 +1,8 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RequestRows;
+import dev.untaint.server.admin.format.SelectorJson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

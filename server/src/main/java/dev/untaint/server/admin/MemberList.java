@@ -1,6 +1,9 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.RequestRows;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.Consumer;

@@ -3,6 +3,8 @@ package dev.untaint.server.admin;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RequestRows;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

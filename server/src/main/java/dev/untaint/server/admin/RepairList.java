@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.RequestRows;
 import java.util.List;
 
 /** The lists of a repair, with their CSV columns and their filters. */

@@ -1,5 +1,8 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RowFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,9 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.RowFile;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;

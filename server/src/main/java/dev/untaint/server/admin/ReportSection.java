@@ -1,5 +1,7 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.RowFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.server.admin.format.ApiException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;

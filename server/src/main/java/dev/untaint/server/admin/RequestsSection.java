@@ -1,6 +1,8 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RowFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

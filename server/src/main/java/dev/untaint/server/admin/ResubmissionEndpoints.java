@@ -3,6 +3,8 @@ package dev.untaint.server.admin;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.ResubmissionStatus;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.List;

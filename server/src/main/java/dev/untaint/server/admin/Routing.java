@@ -2,6 +2,8 @@ package dev.untaint.server.admin;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.format.ApiException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;

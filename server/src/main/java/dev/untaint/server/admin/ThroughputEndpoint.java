@@ -2,6 +2,7 @@ package dev.untaint.server.admin;
 
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.InspectionMessage.Counters;
+import dev.untaint.server.admin.format.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;

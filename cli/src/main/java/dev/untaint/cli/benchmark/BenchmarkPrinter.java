@@ -1,0 +1,112 @@
+package dev.untaint.cli.benchmark;
+
+import dev.untaint.benchmarks.BenchmarkResult;
+import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
+import dev.untaint.benchmarks.figures.BaselineFigures;
+import dev.untaint.benchmarks.figures.RepairImpact;
+import dev.untaint.benchmarks.verification.RepairFindings;
+import dev.untaint.cli.terminal.Table;
+import dev.untaint.cli.terminal.TerminalText;
+import java.io.PrintWriter;
+import java.util.TreeMap;
+
+/** Prints the progress and the result of a benchmark run for a terminal. Thread-safe. */
+final class BenchmarkPrinter {
+    private final PrintWriter out;
+    private final long startNanos = System.nanoTime();
+
+    BenchmarkPrinter(PrintWriter out) {
+        this.out = out;
+    }
+
+    void printProgress(String message) {
+        out.printf("[%5.1f s] %s%n", (System.nanoTime() - startNanos) / 1e9, TerminalText.escape(message));
+    }
+
+    void printResult(BenchmarkResult result) {
+        RepairResult repair = result.repair();
+        if (repair != null) {
+            printUndoneWork(repair);
+            printEffects(repair.findings());
+            printTraffic(result.baseline(), repair);
+            if (repair.resubmission() != null) {
+                printResubmission(repair.resubmission());
+            }
+        }
+        out.println();
+        if (!result.verified()) {
+            out.println("NOT VERIFIED:");
+            result.violations().forEach(violation -> out.println("  " + TerminalText.escape(violation)));
+        } else if (repair == null) {
+            out.println("VERIFIED: the ledger balances. Without tracking there is no history for the oracle.");
+        } else {
+            out.printf(
+                    "VERIFIED: the oracle replayed %,d steps and agrees with every field. The ledger balances.%n",
+                    repair.findings().historySteps());
+        }
+    }
+
+    private void printUndoneWork(RepairResult repair) {
+        out.printf(
+                "%nUndid %,d forged requests and %,d that depended on them, up to %d requests deep, in %.2f s.%n",
+                repair.markedRequests(),
+                repair.taintedRequests() - repair.markedRequests(),
+                repair.findings().taintDepth(),
+                repair.repairSeconds());
+        out.printf(
+                "Tracking whole keys instead of fields would have undone %,d.%n%n",
+                repair.findings().keyLevelSuspects());
+        var table = new Table("SERVICE", "FIELDS RESTORED");
+        var countsByService = new TreeMap<String, Long>();
+        // The generated services are numbered, and share one row.
+        repair.findings()
+                .changedFieldsByService()
+                .forEach((service, count) ->
+                        countsByService.merge(service.replaceFirst("\\d+$", "*"), count, Long::sum));
+        countsByService.forEach((service, count) -> table.addRow(service, "%,d".formatted(count)));
+        table.print(out);
+    }
+
+    private void printEffects(RepairFindings findings) {
+        out.printf("%nEffects of the undone requests. The irreversible ones are listed for an administrator:%n%n");
+        var table = new Table("EFFECT", "STATUS", "COUNT");
+        findings.effects()
+                .forEach((type, counts) ->
+                        counts.forEach((status, count) -> table.addRow(type, status, "%,d".formatted(count))));
+        table.print(out);
+    }
+
+    private void printTraffic(BaselineFigures baseline, RepairResult repair) {
+        RepairImpact impact = repair.impact();
+        out.printf(
+                "%nDuring the repair, %.1f%% of untainted requests succeeded within 1 s (worst second: %.1f%%),%n",
+                100 * impact.untaintedThroughputRatio(), 100 * impact.worstWindowRatio());
+        out.printf(
+                "at %,.0f requests/s. The longest hold was %,d ms.%n%n",
+                baseline.offeredRate(), repair.longestHoldMillis());
+        var table = new Table("P99 LATENCY", "BEFORE", "DURING");
+        table.addRow(
+                "queries", formatMillis(baseline.queryP99Millis()), formatMillis(impact.queryP99MillisDuringRepair()));
+        table.addRow(
+                "commands",
+                formatMillis(baseline.commandP99Millis()),
+                formatMillis(impact.commandP99MillisDuringRepair()));
+        table.print(out);
+    }
+
+    private void printResubmission(BenchmarkResult.ResubmissionResult result) {
+        out.printf(
+                "%nResubmitted %,d settlements in %.2f s. The oracle finds %,d of them at the right payout rate.%n",
+                result.completed() + result.failed(), result.seconds(), result.verifiedSettlements());
+        out.printf(
+                "The other %,d undone requests were forged, had an undone sender or are not safe to run again.%n%n",
+                result.skipped());
+        var table = new Table("WITHHELD", "COUNT");
+        result.withheld().forEach((kind, count) -> table.addRow(kind, "%,d".formatted(count)));
+        table.print(out);
+    }
+
+    private static String formatMillis(double millis) {
+        return "%.1f ms".formatted(millis);
+    }
+}

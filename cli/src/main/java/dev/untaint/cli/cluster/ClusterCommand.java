@@ -1,0 +1,71 @@
+package dev.untaint.cli.cluster;
+
+import dev.untaint.cli.terminal.Table;
+import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.LocalCluster;
+import java.util.Map;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code untaint cluster}. */
+@Command(name = "cluster", description = "Runs a development cluster on this machine, and grows any cluster.")
+public final class ClusterCommand extends GrowthCommands {
+
+    @Command(name = "up", description = "Creates or resumes a cluster, and returns when all nodes serve.")
+    void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterOptions options) throws InterruptedException {
+        ClusterSpec existing = ClusterDirectory.exists(directory.path)
+                ? ClusterDirectory.open(directory.path).readSpec()
+                : null;
+        LocalCluster cluster = LocalCluster.create(directory.path, options.toSpec(existing));
+        cluster.up();
+        getOut().printf(
+                        "%d nodes are serving.%nCluster file: %s%nAdmin URL: %s%n",
+                        cluster.getClusterFile().nodes().size(),
+                        cluster.getDirectory().getClusterFilePath(),
+                        cluster.getClusterFile().getAdminUrls().getFirst());
+    }
+
+    @Command(name = "start-host", description = "Starts the stopped nodes of one host, and returns when they serve.")
+    void startHost(@Mixin DirectoryOption directory, @Parameters(paramLabel = "HOST") String host)
+            throws InterruptedException {
+        LocalCluster cluster = directory.openCluster();
+        Predicate<NodeConfig> isOnHost = node -> node.host().equals(host);
+        long nodeCount =
+                cluster.getClusterFile().nodes().stream().filter(isOnHost).count();
+        if (nodeCount == 0) {
+            throw new InvalidConfigException("the cluster file has no node with host " + host);
+        }
+        cluster.up(isOnHost);
+        getOut().printf("%d nodes are serving on %s.%n", nodeCount, host);
+    }
+
+    @Command(name = "start-node", description = "Starts a stopped node, and returns without waiting for it to serve.")
+    void startNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name) {
+        getOut().printf(
+                        "Started %s with pid %d.%n",
+                        name, directory.openCluster().startNode(name));
+    }
+
+    @Command(name = "status", description = "Lists the nodes with their pids and URLs.")
+    void printNodes(@Mixin DirectoryOption directory) {
+        LocalCluster cluster = directory.openCluster();
+        Map<String, ProcessHandle> processes = cluster.findProcesses();
+        Table table = new Table("NODE", "PID", "URL");
+        for (NodeConfig node : cluster.getClusterFile().nodes()) {
+            ProcessHandle process = processes.get(node.name());
+            table.addRow(node.name(), process == null ? "stopped" : String.valueOf(process.pid()), node.getBaseUrl());
+        }
+        table.print(getOut());
+    }
+
+    @Command(name = "down", description = "Stops the cluster. Its data stays.")
+    void stopCluster(@Mixin DirectoryOption directory) throws InterruptedException {
+        directory.openCluster().down();
+        getOut().println("The cluster is stopped.");
+    }
+}

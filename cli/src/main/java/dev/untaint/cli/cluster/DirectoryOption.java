@@ -1,0 +1,21 @@
+package dev.untaint.cli.cluster;
+
+import dev.untaint.client.AdminClient;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.LocalCluster;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The {@code --dir} option. */
+public final class DirectoryOption {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The directory of cluster.json.")
+    public Path path;
+
+    public LocalCluster openCluster() {
+        return LocalCluster.open(path);
+    }
+
+    public AdminClient createAdminClient() {
+        return new AdminClient(ClusterDirectory.open(path).readClusterFile());
+    }
+}

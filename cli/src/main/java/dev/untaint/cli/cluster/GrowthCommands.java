@@ -1,0 +1,138 @@
+package dev.untaint.cli.cluster;
+
+import dev.untaint.cli.terminal.Table;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Layout;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterGrowth;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The subcommands of {@code untaint cluster} that show and change the layout. A change runs on the server. */
+abstract class GrowthCommands {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+    private static final String HOST_DESCRIPTION =
+            "Only writes the new nodes into the cluster file, for other machines.";
+    private static final String PORT_DESCRIPTION = "The first new port. Default: after the host's highest.";
+
+    @Spec
+    CommandSpec command;
+
+    private Instant nextProgressTime = Instant.MIN;
+
+    @Command(name = "add-group", description = "Adds a log group to the running cluster.")
+    void addGroup(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--host", split = ",", description = HOST_DESCRIPTION) @Nullable List<String> host,
+            @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
+            throws InterruptedException {
+        try (ClusterGrowth growth = openGrowth(directory, basePort)) {
+            if (host == null) {
+                printTable(growth.addGroup());
+            } else {
+                printNextSteps(growth.writeGroup(host), "add-group");
+            }
+        }
+    }
+
+    @Command(name = "add-shard", description = "Adds a shard to a service, with half the keys of one of its shards.")
+    void addShard(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Option(names = "--group", paramLabel = "N", description = "Default: the log group with the fewest shards.")
+                    @Nullable Integer group,
+            @Option(names = "--source", paramLabel = "NAME", description = "Default: the shard with the most keys.")
+                    @Nullable String source,
+            @Option(names = "--host", paramLabel = "HOST", description = HOST_DESCRIPTION) @Nullable String host,
+            @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
+            throws InterruptedException {
+        try (ClusterGrowth growth = openGrowth(directory, basePort)) {
+            if (host == null) {
+                printTable(growth.addShard(service, group, source));
+            } else {
+                printNextSteps(
+                        List.of(growth.writeShard(service, group, host)),
+                        "add-shard " + service + (source == null ? "" : " --source " + source));
+            }
+        }
+    }
+
+    @Command(name = "move-stream", description = "Moves the history of shards to another log group, one by one.")
+    void moveStreams(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--group", required = true, paramLabel = "N", description = "The target log group.")
+                    int group,
+            @Parameters(paramLabel = "NAME", arity = "1..*") List<String> nodeNames)
+            throws InterruptedException {
+        nodeNames.forEach(ClusterDirectory.open(directory.path).readClusterFile()::getServiceNode);
+        try (ClusterGrowth growth = openGrowth(directory, null)) {
+            for (String nodeName : nodeNames) {
+                growth.moveStream(nodeName, group);
+                getOut().printf("The stream of %s is in log group %d.%n", nodeName, group);
+            }
+        }
+    }
+
+    @Command(name = "layout", description = "Lists the shards with their log groups, and the change in progress.")
+    void printLayout(@Mixin DirectoryOption directory) throws InterruptedException {
+        try (AdminClient admin = directory.createAdminClient()) {
+            printTable(admin.getLayout());
+        }
+    }
+
+    @Command(name = "cancel-change", description = "Cancels the layout change in progress, unless it is handing over.")
+    void cancelChange(@Mixin DirectoryOption directory) throws InterruptedException {
+        try (AdminClient admin = directory.createAdminClient()) {
+            printTable(admin.cancelLayoutChange());
+        }
+    }
+
+    PrintWriter getOut() {
+        return command.commandLine().getOut();
+    }
+
+    private ClusterGrowth openGrowth(DirectoryOption directory, @Nullable Integer basePort) {
+        return new ClusterGrowth(ClusterDirectory.open(directory.path), basePort, layout -> {
+            if (Instant.now().isAfter(nextProgressTime)) {
+                nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
+                printChange(layout.change(), command.commandLine().getErr());
+            }
+        });
+    }
+
+    private void printTable(Layout layout) {
+        Table table = new Table("SHARD", "LOG GROUP", "KEYS");
+        for (Layout.Shard shard : layout.shards()) {
+            table.addRow(shard.node(), shard.logGroup(), String.format(Locale.ROOT, "%.1f%%", 100 * shard.keyShare()));
+        }
+        table.print(getOut());
+        getOut().printf("Log groups: %d. Completed changes: %d.%n", layout.logGroups(), layout.version());
+        printChange(layout.change(), getOut());
+    }
+
+    private static void printChange(Layout.@Nullable Change change, PrintWriter out) {
+        if (change != null) {
+            String wait = change.waitingFor().isEmpty() ? "" : ", waiting for " + change.waitingFor();
+            out.println(TerminalText.escape(
+                    "In progress: %s; %,d bytes copied%s".formatted(change.description(), change.copiedBytes(), wait)));
+        }
+    }
+
+    private void printNextSteps(List<NodeConfig> nodes, String subcommand) {
+        getOut().println("The cluster file has the new nodes. Copy it to every host, and then run:");
+        nodes.forEach(node -> getOut().printf("  on %s: untaint node --config FILE %s%n", node.host(), node.name()));
+        getOut().printf("  here: untaint cluster %s --dir DIR%n", subcommand);
+    }
+}

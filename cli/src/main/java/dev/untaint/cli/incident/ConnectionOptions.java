@@ -1,0 +1,96 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.cluster.DirectoryOption;
+import dev.untaint.cli.terminal.Table;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.launcher.ClusterDirectory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** The options of every command that calls the admin API, and the output of such a command. */
+final class ConnectionOptions {
+    /** The exit status of a command that succeeded, and leaves work for a person, such as an open worklist. */
+    static final int EXIT_FOLLOW_UP = 3;
+
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
+    @Mixin
+    DirectoryOption directory;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:UNTAINT_TOKEN_FILE}",
+            description = "A named token. Default: $UNTAINT_TOKEN_FILE, or else the root token.")
+    @Nullable Path tokenFile;
+
+    @Option(names = "--json", description = "Prints JSON, one object per line.")
+    boolean json;
+
+    AdminClient createAdminClient() {
+        if (tokenFile == null) {
+            return directory.createAdminClient();
+        }
+        ClusterFile cluster = ClusterDirectory.open(directory.path).readClusterFile();
+        try {
+            String token = Files.readString(tokenFile).strip();
+            if (!token.matches("\\p{Graph}+")) {
+                throw new IllegalArgumentException(
+                        "--token-file " + tokenFile + " must hold one token and nothing else");
+            }
+            return new AdminClient(cluster, token);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read --token-file " + tokenFile + ": " + e, e);
+        }
+    }
+
+    PrintWriter getOut() {
+        return command.commandLine().getOut();
+    }
+
+    PrintWriter getErr() {
+        return command.commandLine().getErr();
+    }
+
+    void printJson(JsonNode line) {
+        getOut().println(TerminalText.escape(line.toString()));
+    }
+
+    /** Prints a remark for the user on standard error. */
+    void printNote(String text) {
+        getErr().println(TerminalText.escape(text));
+    }
+
+    /** Prints rows as JSON Lines, or as a table of the members named in {@code columns}. */
+    void printRows(List<JsonNode> rows, String... columns) {
+        if (json) {
+            rows.forEach(this::printJson);
+        } else {
+            Table.of(rows, columns).print(getOut());
+        }
+    }
+
+    /** Prints why the command failed, and returns its exit status. */
+    int fail(String message) {
+        printNote("untaint: " + message);
+        return ExitCode.SOFTWARE;
+    }
+
+    /** Returns the command line of a subcommand on the same cluster, for a hint. */
+    String formatCommand(String subcommand, String arguments) {
+        return "untaint " + subcommand + " --dir " + directory.path + " " + arguments;
+    }
+}

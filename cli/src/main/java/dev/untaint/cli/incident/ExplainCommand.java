@@ -1,0 +1,91 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.terminal.StepText;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Query;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code untaint repair explain}. */
+@Command(
+        name = "explain",
+        description = "Prints the reads and writes from a request or a field back to a marked request.")
+final class ExplainCommand implements Callable<Integer> {
+    /** What is explained. */
+    static final class Subject {
+        @Option(names = "--request", paramLabel = "REQUEST_ID", description = "A request that the repair undoes.")
+        @Nullable String requestId;
+
+        @Option(
+                names = "--field",
+                arity = "3",
+                paramLabel = "SERVICE KEY FIELD",
+                hideParamSyntax = true,
+                description = "A field that the repair changes.")
+        List<String> field = new ArrayList<>();
+    }
+
+    @Mixin
+    ConnectionOptions options;
+
+    @ArgGroup(multiplicity = "1")
+    Subject subject = new Subject();
+
+    @Parameters(paramLabel = "ID")
+    String id = "";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        String path = AdminClient.getRepairPath(id) + "/explain";
+        Query query = subject.requestId != null
+                ? new Query(path).add("request_id", subject.requestId)
+                : new Query(path)
+                        .add("service", subject.field.get(0))
+                        .add("key", subject.field.get(1))
+                        .add("field", subject.field.get(2));
+        try (AdminClient admin = options.createAdminClient()) {
+            while (true) {
+                JsonNode explanation = admin.get(query.toString());
+                explanation.path("chain").forEach(options.json ? options::printJson : this::printLink);
+                if (!explanation.hasNonNull("next_request_id")) {
+                    return ExitCode.OK;
+                }
+                query = new Query(path)
+                        .add("request_id", explanation.path("next_request_id").asString());
+            }
+        }
+    }
+
+    private void printLink(JsonNode link) {
+        PrintWriter out = options.getOut();
+        JsonNode via = link.path("via");
+        TerminalText.printLine(out, 0, StepText.describeRequest(link.path("request")));
+        TerminalText.printLine(
+                out,
+                1,
+                switch (link.path("reason").asString()) {
+                    case "marked" -> "is marked by the selector";
+                    case "sent" -> "was sent by";
+                    default ->
+                        via.isObject()
+                                ? "ran %s on %s key %s, after %s by"
+                                        .formatted(
+                                                StepText.describeOp(via.path("read")),
+                                                StepText.getText(via, "service"),
+                                                StepText.formatValue(via.path("key")),
+                                                StepText.describeOp(via.path("write")))
+                                : "read a value written by";
+                });
+    }
+}

@@ -1,0 +1,50 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.client.AdminClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code untaint repair export}. */
+@Command(name = "export", description = "Exports a whole list of a repair, as JSON Lines or CSV.")
+final class ExportCommand implements Callable<Integer> {
+    private static final String LIST_NAMES =
+            "requests, undone, changes, effects, violations, exposed, worklist, timed-out";
+
+    @Mixin
+    ConnectionOptions options;
+
+    @Option(
+            names = "--output",
+            paramLabel = "FILE",
+            description = "CSV if FILE ends in .csv. Default: JSON Lines on standard output.")
+    @Nullable Path output;
+
+    @Parameters(index = "0", paramLabel = "ID")
+    String id = "";
+
+    @Parameters(index = "1", paramLabel = "LIST", description = "One of " + LIST_NAMES + ".")
+    String list = "";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (!List.of(LIST_NAMES.split(", ")).contains(list)) {
+            throw new IllegalArgumentException("LIST must be one of " + LIST_NAMES + ", but is " + list);
+        }
+        String path = AdminClient.getRepairPath(id) + "/" + list;
+        try (AdminClient admin = options.createAdminClient()) {
+            if (output == null) {
+                ListExport.printLines(options, admin, path);
+            } else {
+                ListExport.writeFile(options, admin, path, output);
+            }
+        }
+        return ExitCode.OK;
+    }
+}

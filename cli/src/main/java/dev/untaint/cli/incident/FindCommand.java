@@ -1,0 +1,123 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.selector.RequestTerms;
+import dev.untaint.cli.terminal.StepText;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Query;
+import dev.untaint.client.UrlPaths;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code untaint find}: searches the history. */
+@Command(name = "find", description = "Searches requests, and shows a request's calls or a key's history.")
+public final class FindCommand {
+    /** The filters of a search. A request must satisfy all that are given. */
+    static final class Filters {
+        @Mixin
+        RequestTerms terms;
+
+        @Option(names = "--trace-id", paramLabel = "ID", description = "A W3C trace id.")
+        @Nullable String traceId;
+    }
+
+    @Command(name = "requests", description = "Lists the commands that satisfy every option, oldest first.")
+    int findRequests(@Mixin ConnectionOptions options, @Mixin Filters filters, @Mixin ListOptions list)
+            throws InterruptedException {
+        RequestTerms terms = filters.terms;
+        Query query = new Query("/v1/requests")
+                .add("principal", terms.principal)
+                .add("trace_id", filters.traceId)
+                .add("service", terms.service)
+                .add("handler", terms.handler)
+                .add("from", terms.from)
+                .add("to", terms.to);
+        try (AdminClient admin = options.createAdminClient()) {
+            boolean found = list.printList(
+                    options,
+                    admin,
+                    query.toString(),
+                    rows -> options.printRows(
+                            rows, "request_id", "time", "principal", "service", "handler", "key", "trace_id"));
+            return found ? ExitCode.OK : options.fail("no command matches");
+        }
+    }
+
+    @Command(name = "request", description = "Prints a request's call tree, with its reads and writes.")
+    void showRequest(@Mixin ConnectionOptions options, @Parameters(paramLabel = "REQUEST_ID") String id)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            JsonNode request = admin.get("/v1/requests/" + UrlPaths.encodeSegment(id));
+            if (options.json) {
+                options.printJson(request);
+            } else {
+                printCallTree(options.getOut(), request);
+            }
+        }
+    }
+
+    @Command(name = "key", description = "Prints the steps and the compensations of a key, newest first.")
+    int showKeyHistory(
+            @Mixin ConnectionOptions options,
+            @Mixin ListOptions list,
+            @Option(names = "--field", paramLabel = "NAME", description = "Only this field.") @Nullable String field,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Parameters(paramLabel = "KEY") String key)
+            throws InterruptedException {
+        String path = new Query("/v1/key-history")
+                .add("service", service)
+                .add("key", key)
+                .add("field", field)
+                .toString();
+        Consumer<JsonNode> printer =
+                options.json ? options::printJson : record -> printRecord(options.getOut(), record);
+        try (AdminClient admin = options.createAdminClient()) {
+            return list.printList(options, admin, path, rows -> rows.forEach(printer))
+                    ? ExitCode.OK
+                    : options.fail("the history has no step on that key");
+        }
+    }
+
+    private static void printCallTree(PrintWriter out, JsonNode request) {
+        TerminalText.printLine(out, 0, StepText.describeRequest(request));
+        for (String member : List.of("parent_request_id", "trace_id", "outcome")) {
+            TerminalText.printLine(out, 0, "%-19s%s".formatted(member, StepText.getText(request, member)));
+        }
+        TerminalText.printLine(out, 0, "%-19s%s".formatted("input", StepText.formatValue(request.path("input"))));
+        out.println();
+        String lastPath = null;
+        for (JsonNode step : request.path("steps")) {
+            String path = step.path("call_path").asString();
+            int depth = path.isEmpty()
+                    ? 0
+                    : 1
+                            + (int) path.chars()
+                                    .filter(character -> character == '.')
+                                    .count();
+            if (!path.equals(lastPath)) {
+                TerminalText.printLine(out, depth, StepText.describeCall(step));
+            }
+            lastPath = path;
+            step.path("ops").forEach(op -> TerminalText.printLine(out, depth + 1, StepText.describeOp(op)));
+        }
+        if (request.path("truncated").asBoolean()) {
+            out.println("(the request has more steps than the server shows)");
+        }
+    }
+
+    private static void printRecord(PrintWriter out, JsonNode record) {
+        boolean step = record.has("ops");
+        TerminalText.printLine(
+                out, 0, step ? StepText.describeRequest(record) : "the repair of epoch " + record.path("epoch"));
+        record.path("ops").forEach(op -> TerminalText.printLine(out, 1, StepText.describeOp(op)));
+        record.path("changes").forEach(change -> TerminalText.printLine(out, 1, StepText.describeChange(change)));
+    }
+}

@@ -1,0 +1,44 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.RepairStatus;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import tools.jackson.databind.JsonNode;
+
+/** Prints a line when a repair changes state, and at an interval while it stays in one. */
+final class ProgressPrinter {
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+    private final PrintWriter out;
+    private String lastState = "";
+    private Instant nextTime = Instant.MIN;
+
+    ProgressPrinter(PrintWriter out) {
+        this.out = out;
+    }
+
+    void update(RepairStatus status) {
+        if (status.getState().equals(lastState) && Instant.now().isBefore(nextTime)) {
+            return;
+        }
+        lastState = status.getState();
+        nextTime = Instant.now().plus(INTERVAL);
+        String blockers = status.getBlockedOn().isEmpty() ? "" : " on " + String.join(", ", status.getBlockedOn());
+        out.println(TerminalText.escape("Repair %s: %s%s, %,d tainted requests%s"
+                .formatted(
+                        status.getId(), lastState, blockers, status.getTaintedRequests(), describeProgress(status))));
+    }
+
+    private static String describeProgress(RepairStatus status) {
+        JsonNode progress = status.json().path("progress");
+        if (status.isDone() || !progress.hasNonNull("fraction")) {
+            return "";
+        }
+        String percent = ", %.0f%%".formatted(100 * progress.path("fraction").asDouble());
+        return progress.hasNonNull("remaining_seconds")
+                ? percent + ", about " + progress.path("remaining_seconds") + " s left in this state"
+                : percent;
+    }
+}

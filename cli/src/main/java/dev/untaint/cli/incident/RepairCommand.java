@@ -1,0 +1,234 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.selector.SelectorOptions;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApplyBound;
+import dev.untaint.client.RepairStatus;
+import dev.untaint.client.Selector;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code untaint repair}: the admin API for people. Results go to standard output, and progress to standard error. */
+@Command(
+        name = "repair",
+        description = "Plans, applies and inspects repairs. A repair runs on the server.",
+        subcommands = {
+            ExplainCommand.class,
+            ExportCommand.class,
+            WorklistCommand.class,
+            SignOffCommand.class,
+            ResubmitCommand.class
+        })
+public final class RepairCommand {
+    private static final int MAX_NAMED_IDS = 100;
+
+    /** How far the closure may outgrow the reviewed plan. The server refuses a mix of bounds. */
+    static final class BoundOptions {
+        @Option(
+                names = "--reviewed",
+                paramLabel = "N",
+                description = "The tainted requests that you reviewed. Default: those of the first plan.")
+        @Nullable Long reviewedRequests;
+
+        @Option(
+                names = "--margin",
+                paramLabel = "PERCENT",
+                description = "The growth that is accepted. Default: 10, and at least 100 requests.")
+        @Nullable Double marginPercent;
+
+        @Option(names = "--max-tainted", paramLabel = "N", description = "The bound itself.")
+        @Nullable Long maxTaintedRequests;
+
+        @Option(names = "--unbounded", description = "Commits a closure of any size.")
+        boolean unbounded;
+
+        ApplyBound toApplyBound(RepairStatus status) {
+            Long reviewed = reviewedRequests;
+            if (reviewed == null && maxTaintedRequests == null && !unbounded) {
+                JsonNode planned = status.json().path("planned_requests");
+                if (!planned.isNumber() && !status.isCancelled()) {
+                    throw new IllegalArgumentException("repair " + status.getId()
+                            + " has no plan to review yet; wait for it with: untaint repair status --wait");
+                }
+                reviewed = planned.asLong(0);
+            }
+            return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded);
+        }
+    }
+
+    @Command(name = "plan", description = "Traces the selected commands and prints the plan. Changes nothing.")
+    int planRepair(
+            @Mixin ConnectionOptions options,
+            @Mixin SelectorOptions selection,
+            @Option(names = "--no-preview", description = "Prints only the counts.") boolean noPreview)
+            throws InterruptedException {
+        Selector selector = selection.toSelector();
+        try (AdminClient admin = options.createAdminClient()) {
+            if (selector.requestIds() != null || selector.traceIds() != null || selector.exclude() != null) {
+                printSelection(options, admin.checkSelection(selector));
+            }
+            String id = admin.createRepair(selector, false);
+            RepairStatus status = awaitWithProgress(options, admin, id, RepairStatus::isPlanned);
+            if (status.isPlanned() && status.getMarkedRequests() == 0) {
+                admin.cancelRepair(id);
+                StatusPrinter.printStatus(options, admin.getRepair(id));
+                return options.fail("the selector matched no command that is not already undone");
+            }
+            StatusPrinter.printStatus(options, status);
+            if (status.isCancelled()) {
+                return failWithReason(options, status);
+            }
+            if (!options.json && !noPreview) {
+                new ReportPrinter(options, admin, id).printReport(false);
+            }
+            printApplyHint(options, status);
+            return ExitCode.OK;
+        }
+    }
+
+    @Command(name = "apply", description = "Applies a plan, unless it has outgrown the review, and waits for it.")
+    int applyRepair(
+            @Mixin ConnectionOptions options,
+            @Mixin BoundOptions bound,
+            @Option(names = "--no-wait", description = "Returns once the repair is queued.") boolean noWait,
+            @Parameters(paramLabel = "ID") String id)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            admin.applyRepair(id, bound.toApplyBound(admin.getRepair(id)));
+            RepairStatus status = awaitWithProgress(options, admin, id, polled -> noWait || polled.isPlanned());
+            StatusPrinter.printStatus(options, status);
+            if (status.isPlanned()) {
+                options.printNote(
+                        "Nothing has changed. Review it again: " + options.formatCommand("repair preview", id));
+            }
+            return status.isCancelled() || status.isPlanned()
+                    ? failWithReason(options, status)
+                    : checkWorklist(options, admin, status);
+        }
+    }
+
+    @Command(name = "status", description = "Prints the state of a repair.")
+    int printStatus(
+            @Mixin ConnectionOptions options,
+            @Option(names = "--wait", description = "Prints progress until it is done, or rests.") boolean wait,
+            @Parameters(paramLabel = "ID") String id)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            RepairStatus status =
+                    wait ? awaitWithProgress(options, admin, id, RepairStatus::isPlanned) : admin.getRepair(id);
+            StatusPrinter.printStatus(options, status);
+            if (!wait) {
+                return ExitCode.OK;
+            }
+            return status.getReason() != null ? failWithReason(options, status) : checkWorklist(options, admin, status);
+        }
+    }
+
+    @Command(
+            name = "report",
+            aliases = "preview",
+            description = "Prints what a plan would change, or what a repair has changed.")
+    int printReport(@Mixin ConnectionOptions options, @Parameters(paramLabel = "ID") String id)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            RepairStatus status = admin.getRepair(id);
+            StatusPrinter.printStatus(options, status);
+            if (options.json) {
+                for (String list : List.of("requests", "changes", "effects", "violations")) {
+                    admin.forEachLine(
+                            AdminClient.getRepairPath(id) + "/" + list,
+                            line -> options.printJson(line.asObject().put("list", list)));
+                }
+            } else {
+                long reviewedRequests = new ReportPrinter(options, admin, id).printReport(!status.isDone());
+                if (status.isPlanned()) {
+                    options.printNote("To undo: "
+                            + options.formatCommand("repair apply", "--reviewed " + reviewedRequests + " " + id));
+                }
+            }
+            return checkWorklist(options, admin, status);
+        }
+    }
+
+    @Command(name = "cancel", description = "Cancels a repair that has not committed.")
+    void cancelRepair(@Mixin ConnectionOptions options, @Parameters(paramLabel = "ID") String id)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            admin.cancelRepair(id);
+            StatusPrinter.printStatus(options, admin.getRepair(id));
+        }
+    }
+
+    @Command(name = "list", description = "Lists all repairs.")
+    void listRepairs(@Mixin ConnectionOptions options) throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            options.printRows(
+                    admin.getList("/v1/repairs"),
+                    "id",
+                    "state",
+                    "marked_requests",
+                    "tainted_requests",
+                    "changed_fields");
+        }
+    }
+
+    private static void printSelection(ConnectionOptions options, JsonNode selection) {
+        for (String kind : List.of("request", "trace")) {
+            JsonNode ids = selection.path("unknown_" + kind + "_ids");
+            if (!ids.isEmpty()) {
+                String names = ids.valueStream()
+                        .limit(MAX_NAMED_IDS)
+                        .map(JsonNode::asString)
+                        .collect(Collectors.joining(", "));
+                options.printNote("warning: unknown %s ids (%,d): %s%s"
+                        .formatted(kind, ids.size(), names, ids.size() > MAX_NAMED_IDS ? ", ..." : ""));
+            }
+        }
+        options.printNote("Selected commands: %,d, after %,d were excluded"
+                .formatted(
+                        selection.path("matched_requests").asLong(),
+                        selection.path("excluded_requests").asLong()));
+    }
+
+    private static void printApplyHint(ConnectionOptions options, RepairStatus status) {
+        options.printNote("Nothing has changed. To undo: " + options.formatCommand("repair apply", status.getId()));
+    }
+
+    /** Returns the exit status that says whether a finished repair has open items. */
+    private static int checkWorklist(ConnectionOptions options, AdminClient admin, RepairStatus status)
+            throws InterruptedException {
+        long openCount = status.isDone()
+                ? admin.getWorklistSummary(status.getId()).path("open").asLong()
+                : 0;
+        if (openCount == 0) {
+            return ExitCode.OK;
+        }
+        options.printNote("Effects that need follow-up: %,d. To list them: %s"
+                .formatted(openCount, options.formatCommand("repair worklist", status.getId())));
+        return ConnectionOptions.EXIT_FOLLOW_UP;
+    }
+
+    private static RepairStatus awaitWithProgress(
+            ConnectionOptions options, AdminClient admin, String id, Predicate<RepairStatus> condition)
+            throws InterruptedException {
+        ProgressPrinter progress = new ProgressPrinter(options.getErr());
+        return admin.awaitRepair(id, status -> {
+            progress.update(status);
+            return condition.test(status);
+        });
+    }
+
+    private static int failWithReason(ConnectionOptions options, RepairStatus status) {
+        String reason = status.getReason();
+        return options.fail(
+                "repair " + status.getId() + " is " + status.getState() + (reason == null ? "" : ": " + reason));
+    }
+}

@@ -1,0 +1,193 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.terminal.Table;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** {@code untaint repair resubmit}. The resubmission runs on the server, so this command may be interrupted. */
+@Command(
+        name = "resubmit",
+        description = {
+            "Runs the undone, unmarked requests of resubmittable handlers again, exactly once.",
+            "Exits with status 3 if a request failed, met a write conflict or changed an effect."
+        })
+final class ResubmitCommand implements Callable<Integer> {
+    private static final int MAX_LISTED_ROWS = 20;
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+    /** The statuses, reasons and kinds that leave an honest request's work undone. */
+    private static final Set<String> FOLLOW_UP_NAMES = Set.of(
+            "failed",
+            "write_conflict",
+            "principal_contained",
+            "history_expired",
+            "too_large",
+            "changed_effect",
+            "compensated_effect",
+            "conflicting_write");
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ConnectionOptions options;
+
+    @Parameters(paramLabel = "ID")
+    String id;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Requests per second and shard; 0 pauses. Default: 500.")
+    @Nullable Integer rate;
+
+    @Option(names = "--no-wait", description = "Returns once the resubmission has started.")
+    boolean noWait;
+
+    @Option(names = "--status", description = "Starts nothing, and prints the results so far.")
+    boolean statusOnly;
+
+    @Option(
+            names = "--failed-ids",
+            paramLabel = "FILE",
+            description = "Writes the ids of the new requests that failed, for repair plan --ids-file.")
+    @Nullable Path failedIdsFile;
+
+    @Option(
+            names = "--retry-failed",
+            description = "For a repair of such a file: runs the failed requests that it marked, too.")
+    boolean retryFailed;
+
+    private final List<String> failedIds = new ArrayList<>();
+    private final Map<String, Long> counts = new TreeMap<>();
+    private final Table followUps = new Table("ORIGINAL", "NEW REQUEST", "SERVICE", "KEY", "RESULT");
+    private long followUpCount;
+    private Instant progressTime = Instant.MIN;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        String path = AdminClient.getResubmissionPath(id);
+        try (AdminClient admin = options.createAdminClient()) {
+            JsonNode status = statusOnly ? admin.get(path) : admin.post(path, createBody());
+            boolean waits =
+                    !statusOnly && !noWait && status.path("requests_per_second").asInt() > 0;
+            if (waits) {
+                status = admin.awaitResubmission(id, this::printProgress);
+            }
+            PrintWriter out = command.commandLine().getOut();
+            Consumer<JsonNode> printLine = options.json ? options::printJson : _ -> {};
+            printLine.accept(status);
+            if ((waits || statusOnly) && !status.path("state").asString().equals("not_started")) {
+                admin.forEachLine(path + "/requests", printLine.andThen(this::countRow));
+                admin.forEachLine(path + "/withheld", printLine.andThen(this::countRow));
+            }
+            writeFailedIds();
+            if (!options.json) {
+                printSummary(out, status);
+            }
+            return followUpCount > 0 ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
+        }
+    }
+
+    private Map<String, Object> createBody() {
+        return rate == null
+                ? Map.of("retry_failed", retryFailed)
+                : Map.of("retry_failed", retryFailed, "requests_per_second", rate);
+    }
+
+    private void writeFailedIds() {
+        try {
+            if (failedIdsFile != null) {
+                Files.write(failedIdsFile, failedIds);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + failedIdsFile + ": " + e, e);
+        }
+    }
+
+    /** Always returns false, so that polling goes on. */
+    private boolean printProgress(JsonNode status) {
+        if (Instant.now().isAfter(progressTime)) {
+            progressTime = Instant.now().plus(PROGRESS_INTERVAL);
+            command.commandLine().getErr().println(describeStatus(status));
+        }
+        return false;
+    }
+
+    private String describeStatus(JsonNode status) {
+        String waitingFor = status.path("waiting_for")
+                .valueStream()
+                .limit(5)
+                .map(JsonNode::asString)
+                .collect(Collectors.joining(", "));
+        return TerminalText.escape(
+                "Resubmission of repair %s: %s, %,d completed, %,d failed and %,d skipped of %,d undone%s"
+                        .formatted(
+                                id,
+                                status.path("state").asString(),
+                                status.path("completed").asLong(),
+                                status.path("failed").asLong(),
+                                status.path("skipped").asLong(),
+                                status.path("undone_requests").asLong(),
+                                waitingFor.isEmpty() ? "" : "; waiting for " + waitingFor));
+    }
+
+    private void countRow(JsonNode row) {
+        List<String> names = row.has("kind")
+                ? List.of("withheld", row.path("kind").asString())
+                : List.of(row.path("status").asString(), row.path("reason").asString(""));
+        String result = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.joining(": "));
+        if (failedIdsFile != null && names.contains("failed")) {
+            failedIds.add(row.path("request_id").asString());
+        }
+        counts.merge(result, 1L, Long::sum);
+        if (names.stream().anyMatch(FOLLOW_UP_NAMES::contains) && ++followUpCount <= MAX_LISTED_ROWS) {
+            followUps.addRow(
+                    row.path("original_request_id").asString(),
+                    row.path("request_id").asString(""),
+                    row.path("service").asString(),
+                    row.path("key").asString(),
+                    result);
+        }
+    }
+
+    private void printSummary(PrintWriter out, JsonNode status) {
+        out.println(describeStatus(status));
+        if (!counts.isEmpty()) {
+            Table table = new Table("RESULT", "COUNT");
+            counts.forEach((result, count) -> table.addRow(result, "%,d".formatted(count)));
+            out.println();
+            table.print(out);
+        }
+        if (followUpCount > 0) {
+            out.printf(
+                    "%nTo follow up (%,d of %,d; --status --json lists every request):%n",
+                    followUps.getRowCount(), followUpCount);
+            followUps.print(out);
+        }
+        if (status.path("failed").asLong() > 0) {
+            out.printf("%nA failed request may have committed some steps. To undo them, see --failed-ids.%n");
+        }
+    }
+}

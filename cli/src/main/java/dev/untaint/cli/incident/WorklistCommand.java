@@ -1,0 +1,75 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.terminal.Table;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Query;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code untaint repair worklist}. */
+@Command(name = "worklist", description = "Lists the effects that need a person. Exits with 3 while any is open.")
+final class WorklistCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions options;
+
+    @Mixin
+    EffectFilter filter;
+
+    @Mixin
+    ListOptions list;
+
+    @Option(names = "--all", description = "Includes the effects that are signed off.")
+    boolean all;
+
+    @Parameters(paramLabel = "ID")
+    String id = "";
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Query query = new Query(AdminClient.getRepairPath(id) + "/worklist")
+                .add("service", filter.service)
+                .add("type", filter.type)
+                .add("status", filter.status)
+                .add("open", all ? null : true);
+        try (AdminClient admin = options.createAdminClient()) {
+            JsonNode summary = admin.getWorklistSummary(id);
+            if (!options.json) {
+                printSummary(options.getOut(), summary);
+            }
+            boolean open = summary.path("open").asLong() > 0;
+            if (open || all || list.output != null) {
+                list.printList(
+                        options,
+                        admin,
+                        query.toString(),
+                        rows -> options.printRows(
+                                rows,
+                                "effect_id",
+                                "request_id",
+                                "type",
+                                "status",
+                                "payload",
+                                "sign_off/actor",
+                                "sign_off/note"));
+            }
+            return open ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
+        }
+    }
+
+    static void printSummary(PrintWriter out, JsonNode summary) {
+        out.printf(
+                "Open effects: %,d of %,d%n",
+                summary.path("open").asLong(), summary.path("total").asLong());
+        if (!summary.path("categories").isEmpty()) {
+            Table.of(summary.path("categories"), "service", "type", "status", "open", "total")
+                    .print(out);
+            out.println();
+        }
+    }
+}

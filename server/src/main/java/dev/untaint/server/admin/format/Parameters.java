@@ -1,0 +1,65 @@
+package dev.untaint.server.admin.format;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.TraceId;
+import io.javalin.http.Context;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Reads and builds query parameters. */
+public final class Parameters {
+    private Parameters() {}
+
+    public static String require(Context context, String name) {
+        String value = context.queryParam(name);
+        if (value == null) {
+            throw ApiException.createInvalid("the call needs the parameter " + name);
+        }
+        return value;
+    }
+
+    public static boolean isTrue(Context context, String name) {
+        return "true".equals(context.queryParam(name));
+    }
+
+    /** Parses a number that is not negative. */
+    public static long parseCount(String name, String text) {
+        if (!text.matches("\\d{1,18}")) {
+            throw ApiException.createInvalid(name + " is invalid: " + text);
+        }
+        return Long.parseLong(text);
+    }
+
+    public static long parseRequestId(String text) {
+        long id = Ids.parseRequestId(text);
+        if (id == Ids.NONE) {
+            throw ApiException.createInvalid(
+                    text + (TraceId.parse(text) == null ? " is not a request id" : " is a trace id, not a request id"));
+        }
+        return id;
+    }
+
+    /** Returns the query string of those of {@code names} that the call has. */
+    public static String copy(Context context, List<String> names) {
+        return names.stream()
+                .filter(name -> context.queryParam(name) != null)
+                .map(name -> name + "=" + URLEncoder.encode(require(context, name), StandardCharsets.UTF_8))
+                .collect(Collectors.joining("&"));
+    }
+
+    /** Returns a test that each of {@code names} that the call has equals the row's member of that name. */
+    public static Predicate<JsonNode> createFilter(Context context, List<String> names) {
+        Predicate<JsonNode> filter = _ -> true;
+        for (String name : names) {
+            String expected = context.queryParam(name);
+            if (expected != null) {
+                filter = filter.and(row -> expected.equals(Json.getText(row, name)));
+            }
+        }
+        return filter;
+    }
+}

@@ -1,0 +1,88 @@
+package dev.untaint.server.admin.format;
+
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Selector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Converts the status of a repair to its JSON object. */
+public final class RepairStatusJson {
+    private static final long EXPIRY_WARNING_MILLIS = Duration.ofDays(1).toMillis();
+
+    private RepairStatusJson() {}
+
+    public static ObjectNode create(RepairStatus status, long nowMillis, List<String> activityWarnings) {
+        Repair repair = status.repair();
+        Repair.Committed commit = repair.findCommit();
+        ObjectNode json = createHeader(repair.id(), status.phase(), status.blockedOn())
+                .put("epoch", commit == null ? null : (Integer) commit.epoch())
+                .put("marked_requests", status.counts().markedRequests())
+                .put("tainted_requests", status.counts().taintedRequests())
+                .put("changed_fields", status.changedFields())
+                .put("swept_fields", status.sweptFields())
+                .put("effects", status.counts().effects())
+                .put("created_at", Json.formatTime(repair.createdMillis()));
+        json.set("selector", describeSelector(repair.selector(), repair.criteria()));
+        json.putNull("max_tainted_requests").putNull("planned_requests");
+        Repair.Plan plan = repair.plan();
+        if (plan != null) {
+            json.put("plan_seconds", plan.durationMillis() / 1000.0)
+                    .put("planned_requests", plan.counts().taintedRequests());
+        }
+        List<String> warnings = new ArrayList<>(activityWarnings);
+        if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
+            warnings.add("the selector matches no command");
+        }
+        switch (repair.state()) {
+            case Repair.Unapplied(String reason) -> {
+                long expiryMillis = repair.createdMillis() + RepairStatus.PLAN_LIFETIME_MILLIS;
+                json.put("expires_at", Json.formatTime(expiryMillis)).put("reason", reason.isEmpty() ? null : reason);
+                if (expiryMillis - nowMillis < EXPIRY_WARNING_MILLIS) {
+                    warnings.add("the plan is cancelled at " + Json.formatTime(expiryMillis) + " unless it is applied");
+                }
+            }
+            case Repair.Done done ->
+                json.put("longest_hold_millis", done.longestHoldMillis())
+                        .put("done_at", Json.formatTime(done.doneMillis()));
+            case Repair.Cancelled(String reason) -> json.put("reason", reason);
+            case Repair.Queued(long _, long maxTainted)
+            when maxTainted != Long.MAX_VALUE -> json.put("max_tainted_requests", maxTainted);
+            case Repair.Queued _, Repair.Committed _ -> {}
+        }
+        return json.putPOJO("warnings", warnings);
+    }
+
+    /** Returns all that is known of a repair when no replica of the metadata group can say more. */
+    public static ObjectNode createWithoutQuorum(long repairId) {
+        return createHeader(repairId, RepairStatus.Phase.BLOCKED, List.of(Coordinator.METADATA_GROUP_NAME))
+                .putNull("epoch")
+                .putNull("marked_requests")
+                .putNull("tainted_requests")
+                .putNull("changed_fields");
+    }
+
+    private static ObjectNode createHeader(long repairId, RepairStatus.Phase phase, List<String> blockedOn) {
+        return Json.MAPPER
+                .createObjectNode()
+                .put("id", Long.toString(repairId))
+                .put("state", Json.formatConstant(phase))
+                .putPOJO("blocked_on", blockedOn);
+    }
+
+    public static ObjectNode describeSelector(Selector selector, String criteria) {
+        long[] requestIds = selector.requestIds();
+        List<TraceId> traceIds = selector.traceIds();
+        return Json.createObject()
+                .put("principal", selector.principal())
+                .put("from", selector.fromMillis() == 0 ? null : Json.formatTime(selector.fromMillis()))
+                .put("to", Json.formatTime(selector.toMillis()))
+                .put("request_id_count", requestIds == null ? null : (Integer) requestIds.length)
+                .put("trace_id_count", traceIds == null ? null : (Integer) traceIds.size())
+                .put("criteria", criteria.isEmpty() ? null : criteria);
+    }
+}

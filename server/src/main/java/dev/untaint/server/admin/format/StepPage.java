@@ -1,0 +1,47 @@
+package dev.untaint.server.admin.format;
+
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.record.StoredRecord;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Collects the detailed rows of steps and compensations, up to a number of rows and the bytes of a page. */
+public final class StepPage {
+    private final Topology topology;
+    private final int maxRows;
+    private final List<ObjectNode> rows = new ArrayList<>();
+    private long byteCount;
+    private @Nullable StoredRecord firstRefused;
+
+    public StepPage(Topology topology, int maxRows) {
+        this.topology = topology;
+        this.maxRows = maxRows;
+    }
+
+    /** Adds a record, unless the page is full. */
+    public void offer(StoredRecord stored) {
+        if (rows.size() >= maxRows || byteCount >= Lists.MAX_PAGE_BYTES) {
+            firstRefused = Objects.requireNonNullElse(firstRefused, stored);
+            return;
+        }
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(line)) {
+            new HistoryJson(json, topology, true).writeRecord(stored);
+        }
+        byteCount += line.size();
+        rows.add(Json.MAPPER.readValue(line.toByteArray(), ObjectNode.class));
+    }
+
+    public List<ObjectNode> getRows() {
+        return rows;
+    }
+
+    public @Nullable StoredRecord findFirstRefused() {
+        return firstRefused;
+    }
+}
