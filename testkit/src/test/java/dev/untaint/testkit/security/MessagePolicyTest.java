@@ -36,6 +36,8 @@ class MessagePolicyTest {
                         CallMessage.Invoke.class,
                         CallMessage.Deliver.class,
                         CallMessage.Confirm.class,
+                        CallMessage.Probe.class,
+                        CallMessage.ProbeReply.class,
                         ContextMessage.Join.class,
                         ContextMessage.JoinReply.class);
     }
