@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,8 +89,12 @@ class TlsClusterTest {
 
     /** A log keeps its current segment of 8 MiB, and what follows the checkpoint before the last. */
     private static void purgeReplicatedLog(ServiceClient services, AdminClient admin) throws InterruptedException {
-        for (int index = 1; index <= 12; index++) {
-            setValue(services, "owner", "bulk", "v".repeat(1_000_000));
+        for (int index = 1; index <= 18; index++) {
+            byte[] incompressible = new byte[750_000];
+            new Random(index).nextBytes(incompressible);
+            String script = Scripts.formatSet(Base64.getEncoder().encodeToString(incompressible));
+            // The stream of s2 stays in group 0.
+            services.callWithJson("owner", "s2", "bulk", "command", script).requireSuccess();
             if (index % 3 == 0) {
                 admin.post("/v1/checkpoints", Map.of());
             }
