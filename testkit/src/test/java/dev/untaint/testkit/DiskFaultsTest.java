@@ -32,7 +32,7 @@ class DiskFaultsTest {
 
     @BeforeEach
     void startCluster() throws InterruptedException {
-        cluster = new ProcessCluster(directory, ProcessCluster.createSpec());
+        cluster = new ProcessCluster(directory, ProcessCluster.createRestartSpec());
         cluster.getNodes().up();
     }
 

@@ -53,6 +53,12 @@ final class ProcessCluster implements AutoCloseable {
         return ClusterSpec.builder(SlowStepApplication.NAME).service("s0", 1).service("s1", 1);
     }
 
+    /** Without the optimizing compiler, which takes much of the CPU of nodes that keep restarting. */
+    static ClusterSpec.Builder createRestartSpec() {
+        List<String> options = List.of("-XX:TieredStopAtLevel=1");
+        return createSpec().logJvmOptions(options).serviceJvmOptions(options);
+    }
+
     static void waitUntil(String description, Callable<Boolean> condition) {
         await(description)
                 .atMost(Duration.ofMinutes(2))

@@ -49,7 +49,7 @@ class RepairFaultsTest {
         sink = new EffectSink();
         cluster = new ProcessCluster(
                 directory,
-                ProcessCluster.createSpec()
+                ProcessCluster.createRestartSpec()
                         .service("slow", 1)
                         .logGroupCount(2)
                         .applicationSettings(Map.of("effect_url", sink.getUrl())));
