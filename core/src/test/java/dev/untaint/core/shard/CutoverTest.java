@@ -44,7 +44,6 @@ class CutoverTest extends ShardFixture {
         assertThat(group.summary).isEqualTo(new StreamSummary(0, 0, 1, 1, 1, 120));
     }
 
-    /** Schedule 10. */
     @Test
     void delayedDirectiveDoesNotLiftTheFence() {
         var delayed = group.createDirective();
@@ -58,7 +57,6 @@ class CutoverTest extends ShardFixture {
         assertThat(getResponse(held).epoch()).isZero();
     }
 
-    /** Schedule 1. */
     @Test
     void activationWaitsForTheLastChunk() {
         group.stage(createCompensation("k", 100));
@@ -75,7 +73,6 @@ class CutoverTest extends ShardFixture {
                 .isEqualTo("Int[value=200]");
     }
 
-    /** Schedules 2 and 6. */
     @Test
     void olderCommandRunsOnlyAfterItsLookup() {
         RequestInfo member = createRemoteRequest(false);
@@ -95,7 +92,6 @@ class CutoverTest extends ShardFixture {
         assertThat(getSteps().getLast()).extracting("request", "epoch").containsExactly(survivor, 1);
     }
 
-    /** Schedule 9. */
     @Test
     void memberDoesNotTakeTheEpochOfResponse() {
         service.define("relay", _ -> createCall("remote", "r", "increment"), step -> createReturn(step.get("n")));
@@ -110,7 +106,7 @@ class CutoverTest extends ShardFixture {
         assertThat(group.lookups.getLast().items()).containsExactly(new StreamMessage.LookupItem(invoke.request(), 0));
     }
 
-    /** Schedule 6: an id from after the activation is outside the selector, even in the same millisecond. */
+    /** An id from after the activation is outside the selector, even in the same millisecond. */
     @Test
     void idsAfterActivationAreLaterThanTheSelector() {
         fenceAndCommit();
@@ -118,7 +114,6 @@ class CutoverTest extends ShardFixture {
                 .isGreaterThan(process.getWallMillis());
     }
 
-    /** Schedule 3. */
     @Test
     void restartBetweenActivationAndSweepServesNothingUntilTheFeedIsBack() {
         var compensation = createCompensation("k", 100);
@@ -193,7 +188,7 @@ class CutoverTest extends ShardFixture {
         assertValue("withdrawn", 1);
     }
 
-    /** Case 6: the service was upgraded between the attack and the repair. */
+    /** The service was upgraded between the attack and the repair. */
     @Test
     void missingOperationIsReportedAtStaging() {
         service.hasMaxOperation = false;

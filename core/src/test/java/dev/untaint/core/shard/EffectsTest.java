@@ -33,7 +33,7 @@ class EffectsTest extends ShardFixture {
         assertThat(group.getRecords(StreamRecord.EffectAttempted.class)).hasSize(1);
     }
 
-    /** Schedule 5: the activation must not release a member's pending effect. */
+    /** The activation must not release a member's pending effect. */
     @Test
     void effectThatFallsDueInTheFenceIsCancelledOnlyForMember() {
         group.stage(emit("email", 100));
@@ -48,7 +48,7 @@ class EffectsTest extends ShardFixture {
         assertThat(service.executions).extracting(FakeService.Attempt::effectId).containsExactly(survivorId);
     }
 
-    /** Schedule 4: the effect may have been executed before the crash. */
+    /** The effect may have been executed before the crash. */
     @Test
     void attemptWithoutOutcomeIsUnknownAndNotRepeated() {
         var effect = emit("reservation", 0);
