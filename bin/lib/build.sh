@@ -57,13 +57,15 @@ exec_java() {
 
 # The cache only shortens start-up (journal/start-up.md), so a build without one is still usable.
 # It holds no method profiles: with them, every process compiles the hot methods of all roles as it starts.
+# It holds no call adapters either: in some builds JDK 25 confuses two of them, and warns about it at every start.
 create_aot_cache() {
   local cache=$runtime/untaint.aot log=$runtime/training.log
   if (UNTAINT_CLASSPATH='' exec_java -XX:+UseSerialGC -Xmx1g -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
-    "-XX:AOTCacheOutput=$cache" dev.untaint.cli.AotTraining "$runtime/training") >"$log" 2>&1 9>&-; then
+    -XX:-AOTAdapterCaching "-XX:AOTCacheOutput=$cache" dev.untaint.cli.AotTraining "$runtime/training") \
+    >"$log" 2>&1 9>&-; then
     # Relocation would write to the cache's pages, and so give each process its own copy of them.
     printf '"%s"\n' "-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0 \
-      >>"$runtime/jvm.options"
+      -XX:-AOTAdapterCaching >>"$runtime/jvm.options"
   else
     echo "untaint: the training run failed, so nodes will start more slowly; see $log"
   fi
