@@ -49,6 +49,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final LogNodeConfig config;
     private final LogNodeContext context;
     private final ShardInspections inspections;
+    private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
     private volatile int fileGroupCount;
@@ -60,6 +61,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         this.host = host;
         this.config = config;
         clusterFile = host.getClusterFile();
+        trackingEnabled = clusterFile.settings().trackingEnabled();
         Topology initialTopology = clusterFile.toTopology();
         fileGroupCount = clusterFile.getLogGroupCount();
         Environment environment = host.getEnvironment();
@@ -82,7 +84,6 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public void start() throws IOException {
         host.start(this);
-        boolean indexesEnabled = isTrackingEnabled();
         startReplica(
                 "log-" + config.group(),
                 LogNodeConfig::replicationPort,
@@ -90,7 +91,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES,
                 (log, workingDirectory, checkpointDirectory) -> {
                     GroupMachine machine =
-                            GroupMachine.open(context, log, workingDirectory, checkpointDirectory, indexesEnabled);
+                            GroupMachine.open(context, log, workingDirectory, checkpointDirectory, trackingEnabled);
                     group = machine;
                     return machine;
                 });
@@ -203,8 +204,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return inspections;
     }
 
+    /** Returns the setting as of start-up, which decides whether the history has indexes. */
     public boolean isTrackingEnabled() {
-        return clusterFile.settings().trackingEnabled();
+        return trackingEnabled;
     }
 
     public Path getDataDirectory() {
