@@ -55,8 +55,8 @@ class IncidentCasesTest {
 
     @Test
     void saysThatASelectorReachesPastTheRetention() throws Exception {
-        try (var forgetful = new MarketplaceCluster(directory.resolve("short"), Map.of("retention_seconds", 1))) {
-            String id = forgetful.call("attacker", SET_RATE, "old", 9L);
+        try (var shortRetention = new MarketplaceCluster(directory.resolve("short"), Map.of("retention_seconds", 1))) {
+            String id = shortRetention.call("attacker", SET_RATE, "old", 9L);
             Thread.sleep(Duration.ofSeconds(2));
 
             for (String selector : List.of(
@@ -64,7 +64,7 @@ class IncidentCasesTest {
                     "--principal attacker --handler set_rate",
                     "--request-id " + id,
                     "--request-id " + id + " --service sellers")) {
-                assertThat(forgetful.run("repair plan " + selector).requireFailure())
+                assertThat(shortRetention.run("repair plan " + selector).requireFailure())
                         .contains("past retention", "the oldest time that the history covers");
             }
         }

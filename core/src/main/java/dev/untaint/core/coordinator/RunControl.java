@@ -41,7 +41,7 @@ final class RunControl {
 
     private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 500;
 
-    /** Longer than a group takes to close a stuck shard and to outwait its lease, so a repair cannot starve. */
+    /** Longer than a group takes to close an unresponsive shard and to await its lease, so a repair cannot starve. */
     private static final long MAX_ATTEMPT_TIMEOUT_MILLIS = 16_000;
 
     private final Stamp id;

@@ -145,7 +145,7 @@ final class ShardSession {
         }
     }
 
-    /** Closes the stream if its owner is gone, deaf or stuck, so that a repair can go on without it. */
+    /** Closes the stream if its owner has no lease or ignores the repair, so that the repair can proceed. */
     void closeIfUnresponsive(@Nullable Stamp fence) {
         long now = term.node.getMonotonicMillis();
         boolean ignoresFence = fence != null
