@@ -61,9 +61,9 @@ goal needs a refusal below a tenth of an answer's cost, or a gateway that sheds 
 | 3 | An unexpected exception in a shard, or in a log node's message or timer, was logged, and the half-updated state kept serving. Found by reading. | Fixed. The state is discarded as after a crash. A defect that recurs now shows as repeated restarts. |
 | 4 | A child request whose first step always times out was redelivered for ever, without a trace. | Each attempt is logged. A limit was rejected: a long outage looks the same, and would lose the child. |
 | 5 | `plan_seconds` could be negative. | Fixed. |
-| 6 | A client without a bound on its connections collapsed under overload. It probably passed the shard's limit of 16,384, whose refusal closes the connection; it then ran out of ports. | Open. Gateways must bound their pools. |
-| 7 | With the default heap, resident memory grew to 2 GB, at normal load too, of which 103 MB were live. | Open. The serial collector grows the heap before it collects; `-Xmx` bounds it. |
-| 8 | With a repair every 0.1 s, queries that slept for 150 ms stalled, since a query restarts at each new epoch. | Open, and documented. |
+| 6 | A client without a bound on its connections collapsed under overload. It probably passed the shard's limit of 16,384, whose refusal closes the connection; it then ran out of ports. | The stated behaviour at that limit: 429, then the connection closes. Gateways must bound their pools. |
+| 7 | With the default heap, resident memory grew to 2 GB, at normal load too, of which 103 MB were live. | Fixed. The serial collector never collects the old generation below `-Xmx`: a test program with 100 MB live reached 7.6 GB, whatever `-Xmn` or the free ratios. A node now requests a collection at 512 MiB or three times its live data. |
+| 8 | With a repair every 0.1 s, queries that slept for 150 ms stalled, since a query restarts at each new epoch. | Documented. It follows from P4, and costs only time. |
 
 Suspects that were not confirmed:
 

@@ -40,7 +40,7 @@ public final class NodeMain {
         // Only now, so that a second process for a running node, which fails to bind, leaves the file alone.
         NodeProcess.writePidFile(config, ProcessHandle.current().pid());
         LOG.info("Node {} started", nodeName);
-        Thread.currentThread().join();
+        SerialHeapLimiter.run();
     }
 
     /** Starts a node in this JVM. {@code application} is called only for a service node. */
