@@ -5,8 +5,8 @@ cluster:
   log_groups: 2
   default_shards: 1
   shards: {gateway: 3, catalog: 2, ledger: 2}
-  service_jvm_options: [-Xms64m]
-  log_jvm_options: [-Xms256m, -Xmx8g]
+  service_jvm_options: [-Xms64m, -XX:+UseTransparentHugePages, -XX:CICompilerCount=2]
+  log_jvm_options: [-Xms256m, -Xmx8g, -XX:+UseTransparentHugePages]
 population:
   sellers: 700
   listings_per_seller: 40

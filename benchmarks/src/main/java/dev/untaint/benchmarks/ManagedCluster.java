@@ -32,7 +32,7 @@ public final class ManagedCluster implements AutoCloseable {
         Profile.Cluster shape = profile.cluster();
         ClusterSpec.Builder builder = ClusterSpec.builder(Tamberlo.NAME)
                 .applicationSettings(Map.of("service_count", Integer.toString(shape.services())))
-                .settings(Map.of("tracking_enabled", tracking))
+                .settings(Map.of("tracking_enabled", tracking, "unix_sockets_enabled", true))
                 .logGroupCount(shape.logGroups())
                 .serviceJvmOptions(shape.serviceJvmOptions())
                 .logJvmOptions(shape.logJvmOptions());

@@ -19,6 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param tlsDirectory holds the certificates; a relative path starts in the directory of the admin token file
  * @param trustedGateways with TLS, the names of the certificates whose holders may set a call's principal
  * @param exposeDevelopmentHandlers with TLS, makes the handlers reachable that are public only in development
+ * @param unixSocketsEnabled nodes with the same host exchange messages over Unix domain sockets, which saves kernel time
+ *     (journal/always-on-cost.md). It is off because firewalls, proxies and packet captures do not see that traffic.
+ *     Turn it on where many nodes share a host.
  */
 public record Settings(
         long retentionSeconds,
@@ -34,7 +37,8 @@ public record Settings(
         boolean tlsEnabled,
         String tlsDirectory,
         List<String> trustedGateways,
-        boolean exposeDevelopmentHandlers) {
+        boolean exposeDevelopmentHandlers,
+        boolean unixSocketsEnabled) {
     public static final Settings DEFAULTS = new Settings(
             Duration.ofDays(30).toSeconds(),
             true,
@@ -49,6 +53,7 @@ public record Settings(
             false,
             "tls",
             List.of(),
+            false,
             false);
 
     public Settings {

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TCP connection: framing, the handshake and liveness. Confined to the event loop.
+ * One connection: framing, the handshake and liveness. Confined to the event loop.
  *
  * <p>It goes from {@code HANDSHAKING} to {@code OPEN} to {@code DRAINING} (it has sent its goodbye, and still reads),
  * and from any state to {@code CLOSED}. Messages are written only while it is open. Time is counted in ticks, so a

@@ -9,15 +9,20 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -96,11 +101,10 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
      *
      * @throws UncheckedIOException if the address cannot be bound
      */
-    public Channel listen(InetSocketAddress address, Consumer<Channel> initializer) {
+    public Channel listen(SocketAddress address, Consumer<Channel> initializer) {
         ChannelFuture bind = new ServerBootstrap()
                 .group(loop)
-                .channel(EpollServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
+                .channelFactory(() -> createServerChannel(address))
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator()
@@ -110,20 +114,22 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bind.isSuccess()) {
-            String message = "cannot listen on %s:%d: %s"
-                    .formatted(
-                            address.getHostString(),
-                            address.getPort(),
-                            bind.cause().getMessage());
+            String name = address instanceof InetSocketAddress inet
+                    ? inet.getHostString() + ":" + inet.getPort()
+                    : address.toString().replace('\0', '@');
+            String message = "cannot listen on " + name + ": " + bind.cause().getMessage();
             throw new UncheckedIOException(message, new IOException(bind.cause()));
         }
         return bind.channel();
     }
 
-    ChannelFuture connect(InetSocketAddress address, Consumer<Channel> initializer) {
+    ChannelFuture connect(SocketAddress address, Consumer<Channel> initializer) {
         return new Bootstrap()
                 .group(loop)
-                .channel(EpollSocketChannel.class)
+                .channel(
+                        address instanceof DomainSocketAddress
+                                ? EpollDomainSocketChannel.class
+                                : EpollSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(toHandler(initializer))
@@ -135,6 +141,15 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .awaitUninterruptibly(2L * SHUTDOWN_TIMEOUT_MILLIS);
+    }
+
+    private static ServerChannel createServerChannel(SocketAddress address) {
+        if (address instanceof DomainSocketAddress) {
+            return new EpollServerDomainSocketChannel();
+        }
+        var channel = new EpollServerSocketChannel();
+        channel.config().setReuseAddress(true);
+        return channel;
     }
 
     private static ChannelHandler toHandler(Consumer<Channel> initializer) {

@@ -3,7 +3,7 @@ package dev.untaint.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
-import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,7 +133,7 @@ final class Peer {
         }
     }
 
-    private void connect(@Nullable InetSocketAddress address) {
+    private void connect(@Nullable SocketAddress address) {
         connectScheduled = false;
         if (connection != null || frames == null) {
             return;

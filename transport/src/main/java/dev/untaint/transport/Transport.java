@@ -9,14 +9,18 @@ import dev.untaint.core.message.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.DomainSocketAddress;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The production {@link Network}: one TCP connection per pair of nodes, opened on demand and used in both directions.
+ * The production {@link Network}: one connection per pair of nodes, opened on demand and used in both directions.
  *
  * <p>{@link #send} is confined to the event loop; {@link #start} and {@link #close} are for other threads. Delivery is
  * at most once. Whatever is sent to a peer during one turn of the loop leaves in one write. {@link TransportOptions}
@@ -71,12 +75,17 @@ public final class Transport implements Network, AutoCloseable {
      * @throws UncheckedIOException if the address cannot be bound
      */
     public void start(TransportListener listener) {
-        security = TransportSecurity.create(clusterFile.get(), nodeId);
-        Channel server = loop.listen(clusterFile.get().getAddress(nodeId), this::accept);
+        ClusterFile cluster = clusterFile.get();
+        security = TransportSecurity.create(cluster, nodeId);
+        List<Channel> servers = new ArrayList<>();
+        servers.add(loop.listen(cluster.getAddress(nodeId), this::accept));
+        if (cluster.settings().unixSocketsEnabled()) {
+            servers.add(loop.listen(getUnixAddress(cluster, nodeId), this::accept));
+        }
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
         running = new Running(
                 security == null ? listener : new AuthorizingListener(listener, clusterFile, nodeId),
-                server,
+                servers,
                 loop.scheduleRepeatedly(tickMillis, () -> tick(tickMillis)));
     }
 
@@ -116,7 +125,7 @@ public final class Transport implements Network, AutoCloseable {
             List.copyOf(connections).forEach(Connection::discard);
             peers.values().forEach(Peer::releaseFrames);
         });
-        stopped.server().close().syncUninterruptibly();
+        stopped.servers().forEach(server -> server.close().syncUninterruptibly());
     }
 
     int getNodeId() {
@@ -174,8 +183,8 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     /** Passes the peer's address, or null if it has none, to {@code callback} on the loop. DNS must not block that. */
-    void resolveAddress(int peerNodeId, Consumer<@Nullable InetSocketAddress> callback) {
-        CompletableFuture.supplyAsync(() -> clusterFile.get().getAddress(peerNodeId), Thread::startVirtualThread)
+    void resolveAddress(int peerNodeId, Consumer<@Nullable SocketAddress> callback) {
+        CompletableFuture.supplyAsync(() -> selectAddress(peerNodeId), Thread::startVirtualThread)
                 .whenCompleteAsync((address, failure) -> callback.accept(address), loop);
     }
 
@@ -207,6 +216,22 @@ public final class Transport implements Network, AutoCloseable {
         } catch (RuntimeException e) {
             LOG.error("Cannot handle a {} from node {}", message.getClass().getSimpleName(), senderNodeId, e);
         }
+    }
+
+    private SocketAddress selectAddress(int peerNodeId) {
+        ClusterFile cluster = clusterFile.get();
+        boolean sameHost = cluster.getNode(peerNodeId)
+                .host()
+                .equals(cluster.getNode(nodeId).host());
+        return sameHost && cluster.settings().unixSocketsEnabled()
+                ? getUnixAddress(cluster, peerNodeId)
+                : cluster.getAddress(peerNodeId);
+    }
+
+    /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */
+    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, int nodeId) {
+        return new DomainSocketAddress("\0untaint-"
+                + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-" + nodeId);
     }
 
     private ByteWriter encode(Message message) {
@@ -246,5 +271,5 @@ public final class Transport implements Network, AutoCloseable {
         List.copyOf(connections).forEach(connection -> connection.tick(elapsedMillis));
     }
 
-    private record Running(TransportListener listener, Channel server, Future<?> ticker) {}
+    private record Running(TransportListener listener, List<Channel> servers, Future<?> ticker) {}
 }

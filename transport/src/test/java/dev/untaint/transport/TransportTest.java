@@ -176,6 +176,27 @@ class TransportTest {
     }
 
     @Test
+    void usesUnixSocketForPeerOnSameHostAndReportsItsLoss() {
+        Settings settings = Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true));
+        String clusterId = "cluster-" + ports[0];
+        cluster = createCluster(clusterId, ports, settings);
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        // The sender's file names a TCP port on which the receiver does not listen.
+        int[] senderPorts = ports.clone();
+        senderPorts[1] = ports[2];
+        senderPorts[2] = ports[1];
+        cluster = createCluster(clusterId, senderPorts, settings);
+        TestNode sender = startNode(0, TransportOptions.SHARD);
+
+        sender.send(1, 7, 1 << 20);
+        await().until(() -> receiver.receivedIds.contains(7L));
+        startedNodes.remove(receiver);
+        receiver.close();
+
+        await().until(() -> sender.lostPeers.contains(1));
+    }
+
+    @Test
     void namesPortThatIsInUse() {
         startNode(0, TransportOptions.SHARD);
         try (NodeEventLoop loop = new NodeEventLoop("second")) {
@@ -191,6 +212,10 @@ class TransportTest {
     }
 
     private static ClusterFile createCluster(String clusterId, int[] ports) {
+        return createCluster(clusterId, ports, Settings.DEFAULTS);
+    }
+
+    private static ClusterFile createCluster(String clusterId, int[] ports, Settings settings) {
         List<NodeConfig> nodes = new ArrayList<>();
         for (int id = 0; id < PEER_COUNT; id++) {
             Path directory = Path.of("/unused/s-" + id);
@@ -224,8 +249,7 @@ class TransportTest {
                     directory,
                     directory.resolveSibling(port + ".pid")));
         }
-        return new ClusterFile(
-                clusterId, "test", Map.of(), Settings.DEFAULTS, Path.of("/unused/token"), nodes, List.of());
+        return new ClusterFile(clusterId, "test", Map.of(), settings, Path.of("/unused/token"), nodes, List.of());
     }
 
     private static int[] findFreePorts(int count) {
