@@ -50,9 +50,9 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
         this(nodeName, 0);
     }
 
-    /** Creates a loop whose turns start at least {@code turnIntervalMicros} apart while it is busy. */
-    public NodeEventLoop(String nodeName, long turnIntervalMicros) {
-        TurnPacer pacer = new TurnPacer(TimeUnit.MICROSECONDS.toNanos(turnIntervalMicros), System.nanoTime());
+    /** Creates a loop whose turns start up to {@code maxTurnIntervalMicros} apart: see {@link TurnPacer}. */
+    public NodeEventLoop(String nodeName, long maxTurnIntervalMicros) {
+        TurnPacer pacer = new TurnPacer(TimeUnit.MICROSECONDS.toNanos(maxTurnIntervalMicros), System.nanoTime());
         ThreadFactory threads = new DefaultThreadFactory(nodeName + "-loop");
         group = new MultiThreadIoEventLoopGroup(
                 1,

@@ -16,8 +16,8 @@ import java.util.SplittableRandom;
  * that are dropped. No method may block the loop, so call {@link #start} and {@link #close} from another thread.
  */
 public final class NodeHost implements AutoCloseable {
-    /** Trades latency per hop for CPU per call; 0 suits machines with idle cores. See journal/turn-pacing.md. */
-    private static final long SHARD_TURN_INTERVAL_MICROS = Long.getLong("untaint.turnIntervalMicros", 250);
+    /** Bounds the delay per hop while the machine is short of CPU; 0 disables pacing. See journal/turn-pacing.md. */
+    private static final long MAX_TURN_INTERVAL_MICROS = Long.getLong("untaint.maxTurnIntervalMicros", 2_000);
 
     private final ClusterFileWatcher watcher;
     private final NodeEventLoop loop;
@@ -31,7 +31,7 @@ public final class NodeHost implements AutoCloseable {
         TransportOptions options = isLogNode ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
         watcher = ClusterFileWatcher.start(clusterFile, changed -> {});
         // A log node is not paced: each link of a taint chain that crosses groups would pay the delay.
-        loop = new NodeEventLoop(node.name(), isLogNode ? 0 : SHARD_TURN_INTERVAL_MICROS);
+        loop = new NodeEventLoop(node.name(), isLogNode ? 0 : MAX_TURN_INTERVAL_MICROS);
         background = new BackgroundPool(loop, backgroundParallelism);
         transport = new Transport(loop, watcher::getCurrent, node.getNodeId(), options);
         environment = new Environment(new SystemClock(loop), transport, background, new SplittableRandom(createSeed()));

@@ -18,9 +18,11 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        long delayNanos = context.canBlock() ? pacer.getDelayNanos(System.nanoTime()) : 0;
+        long nowNanos = System.nanoTime();
+        long delayNanos = context.canBlock() ? pacer.getDelayNanos(nowNanos) : 0;
         if (delayNanos > 0) {
             LockSupport.parkNanos(delayNanos);
+            pacer.recordSleep(System.nanoTime() - nowNanos - delayNanos);
         }
         int eventCount = delegate.run(context);
         pacer.recordTurn(System.nanoTime(), eventCount);

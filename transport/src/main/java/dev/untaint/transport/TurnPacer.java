@@ -1,46 +1,80 @@
 package dev.untaint.transport;
 
 /**
- * Spaces the turns of a busy event loop, like a network card's interrupt coalescing. Events then arrive in batches, and
- * their senders need not wake this thread: see journal/turn-pacing.md. Confined to the event loop.
+ * Spaces the turns of a busy event loop while the machine is short of CPU, like a network card's interrupt coalescing.
+ * Events then arrive in batches, and their senders need not wake this thread: see journal/turn-pacing.md. Confined to
+ * the event loop.
+ *
+ * <p>The interval is a multiple of the time by which the loop's sleeps overrun, which is its wait for a core. On an idle
+ * machine the interval is 0, and one minimal sleep per window keeps the estimate current.
  *
  * <p>A window is paced only if the one before it had at least one event per interval, so a lightly loaded node adds no
  * latency. If the rate falls below that while paced, the delay itself may be the cause, as with a client that sends one
  * request at a time, and pacing pauses for several windows.
  */
 final class TurnPacer {
-    private static final int INTERVALS_PER_WINDOW = 200;
+    private static final long WINDOW_NANOS = 50_000_000;
     private static final int PAUSE_WINDOWS = 8;
+    private static final int SMOOTHING_WINDOWS = 8;
+    private static final long PROBE_NANOS = 1_000;
 
-    private final long intervalNanos;
+    /** The overrun on an idle machine: timer slack, and the wake-up of a halted core. */
+    private static final long IDLE_OVERRUN_NANOS = 120_000;
+
+    private static final int INTERVAL_PER_OVERRUN = 8;
+
+    private final long maxIntervalNanos;
+    private long intervalNanos;
+    private long meanOverrunNanos;
     private long turnStartNanos;
     private long windowStartNanos;
     private long windowEventCount;
+    private long windowOverrunNanos;
+    private int windowSleepCount;
     private int pausedWindowCount;
-    private boolean paced;
+    private boolean probeDue;
 
-    /** Creates a pacer; with an {@code intervalNanos} of 0 it never delays. */
-    TurnPacer(long intervalNanos, long nowNanos) {
-        this.intervalNanos = intervalNanos;
+    /** Creates a pacer; with a {@code maxIntervalNanos} of 0 it never delays. */
+    TurnPacer(long maxIntervalNanos, long nowNanos) {
+        this.maxIntervalNanos = maxIntervalNanos;
         this.windowStartNanos = nowNanos;
+        this.turnStartNanos = nowNanos;
     }
 
     /** Returns how long to sleep before polling again. */
     long getDelayNanos(long nowNanos) {
-        return paced ? Math.max(0, turnStartNanos + intervalNanos - nowNanos) : 0;
+        return Math.max(probeDue ? PROBE_NANOS : 0, turnStartNanos + intervalNanos - nowNanos);
+    }
+
+    /** Records that a sleep took {@code overrunNanos} longer than requested. */
+    void recordSleep(long overrunNanos) {
+        probeDue = false;
+        windowSleepCount++;
+        // The upper bound keeps a garbage collection from looking like contention.
+        windowOverrunNanos += Math.clamp(overrunNanos, 0, maxIntervalNanos);
     }
 
     void recordTurn(long startNanos, int eventCount) {
         turnStartNanos = startNanos;
         windowEventCount += eventCount;
-        long windowNanos = startNanos - windowStartNanos;
-        if (windowNanos < INTERVALS_PER_WINDOW * intervalNanos) {
-            return;
+        if (startNanos - windowStartNanos >= WINDOW_NANOS) {
+            endWindow(startNanos - windowStartNanos);
+            windowStartNanos = startNanos;
         }
-        boolean busy = windowEventCount * intervalNanos > windowNanos;
-        pausedWindowCount = paced && !busy ? PAUSE_WINDOWS : Math.max(0, pausedWindowCount - 1);
-        paced = busy && pausedWindowCount == 0;
-        windowStartNanos = startNanos;
+    }
+
+    private void endWindow(long windowNanos) {
+        if (windowSleepCount > 0) {
+            meanOverrunNanos += (windowOverrunNanos / windowSleepCount - meanOverrunNanos) / SMOOTHING_WINDOWS;
+        }
+        boolean starved = intervalNanos > 0 && windowEventCount * intervalNanos <= windowNanos;
+        pausedWindowCount = starved ? PAUSE_WINDOWS : Math.max(0, pausedWindowCount - 1);
+        long nextNanos =
+                Math.clamp(INTERVAL_PER_OVERRUN * (meanOverrunNanos - IDLE_OVERRUN_NANOS), 0, maxIntervalNanos);
+        intervalNanos = pausedWindowCount == 0 && windowEventCount * nextNanos > windowNanos ? nextNanos : 0;
+        probeDue = windowEventCount * maxIntervalNanos > windowNanos;
         windowEventCount = 0;
+        windowOverrunNanos = 0;
+        windowSleepCount = 0;
     }
 }

@@ -5,33 +5,51 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class TurnPacerTest {
-    private static final long INTERVAL_NANOS = 250_000;
+    private static final long MAX_INTERVAL_NANOS = 2_000_000;
     private static final long SECOND_NANOS = 1_000_000_000;
+    private static final long IDLE_OVERRUN_NANOS = 80_000;
+    private static final long CONTENDED_OVERRUN_NANOS = 1_000_000;
+    private static final long HEAVY_GAP_NANOS = 50_000;
+
+    private final TurnPacer pacer = new TurnPacer(MAX_INTERVAL_NANOS, 0);
+    private long nowNanos;
 
     @Test
     void neverDelaysALightLoad() {
-        assertThat(countTurns(INTERVAL_NANOS, 1_000_000, false)).isEqualTo(1_000);
+        assertThat(countTurns(pacer, 4_000_000, CONTENDED_OVERRUN_NANOS, true)).isEqualTo(250);
     }
 
     @Test
-    void batchesAHeavyLoad() {
-        assertThat(countTurns(INTERVAL_NANOS, 50_000, true)).isBetween(4_000, 5_000);
-        assertThat(countTurns(0, 50_000, true)).isEqualTo(20_000);
+    void batchesAHeavyLoadOnlyWhileTheMachineIsContended() {
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, IDLE_OVERRUN_NANOS, true)).isGreaterThan(19_900);
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true)).isBetween(300, 500);
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, IDLE_OVERRUN_NANOS, true)).isGreaterThan(19_900);
+    }
+
+    @Test
+    void neverDelaysWithAMaximumOfZero() {
+        assertThat(countTurns(new TurnPacer(0, 0), HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true)).isEqualTo(20_000);
     }
 
     @Test
     void leavesASequentialClientMostOfItsThroughput() {
-        assertThat(countTurns(INTERVAL_NANOS, 50_000, false)).isGreaterThan(17_000);
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, false)).isGreaterThan(16_000);
     }
 
-    /** Simulates one second. Events are {@code gapNanos} apart in an open loop, else one per turn. */
-    private static int countTurns(long intervalNanos, long gapNanos, boolean openLoop) {
-        TurnPacer pacer = new TurnPacer(intervalNanos, 0);
+    /** Returns the turns in the third of three seconds. Events are {@code gapNanos} apart in an open loop. */
+    private int countTurns(TurnPacer tested, long gapNanos, long overrunNanos, boolean openLoop) {
+        long windowStartNanos = nowNanos + 2 * SECOND_NANOS;
         int turnCount = 0;
-        for (long now = 0; now < SECOND_NANOS; turnCount++) {
-            long elapsed = Math.max(gapNanos, pacer.getDelayNanos(now));
-            now += elapsed;
-            pacer.recordTurn(now, openLoop ? (int) (elapsed / gapNanos) : 1);
+        while (nowNanos < windowStartNanos + SECOND_NANOS) {
+            turnCount += nowNanos >= windowStartNanos ? 1 : 0;
+            long elapsedNanos = gapNanos;
+            long delayNanos = tested.getDelayNanos(nowNanos);
+            if (delayNanos > 0) {
+                tested.recordSleep(overrunNanos);
+                elapsedNanos = Math.max(gapNanos, delayNanos + overrunNanos);
+            }
+            nowNanos += elapsedNanos;
+            tested.recordTurn(nowNanos, openLoop ? (int) (elapsedNanos / gapNanos) : 1);
         }
         return turnCount;
     }
