@@ -7,6 +7,7 @@ import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,22 +74,21 @@ final class EventLoader {
 
     /** Appends the events of the record at {@code offset}. Removed requests' reads are optional. */
     void loadRecord(FieldName name, long offset, boolean includesRemovedReads, EventBlock block) {
-        RecordView record = readKeyRecord(name, offset);
+        RecordHeader record = findOps(name, offset);
         if (record == null) {
             return;
         }
-        findOps(name, offset, record);
-        long requestId = record.getRequestId();
-        int removalEpoch = record.isStep() ? context.findRemovalEpoch(requestId, offset) : FoldState.SURVIVES;
+        long requestId = record.requestId();
+        int removalEpoch = record.step() ? context.findRemovalEpoch(requestId, offset) : FoldState.SURVIVES;
         for (int index = 0; index < ops.size(); index++) {
             Op op = ops.get(index);
             if (op instanceof Op.FieldOp) {
-                block.lastShardId = reader.getShardId();
+                block.lastShardId = record.shardId();
             }
             if (op instanceof Op.Write write) {
-                block.lastWritePosition = reader.getPosition();
-                if (record.isCompensated()) {
-                    block.addCompensation(offset, record.getEpoch(), write);
+                block.lastWritePosition = record.position();
+                if (record.compensated()) {
+                    block.addCompensation(offset, record.epoch(), write);
                 } else {
                     block.addOp(offset, requestId, removalEpoch, op);
                 }
@@ -98,15 +98,40 @@ final class EventLoader {
         }
     }
 
+    /** Returns whether the record at {@code offset} exists, and has {@code epoch} or a later one. */
+    boolean hasReachedEpoch(long offset, int epoch) {
+        LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
+        if (cached != null) {
+            return cached.header.epoch() >= epoch;
+        }
+        RecordView record = reader.read(offset);
+        return record != null && record.getEpoch() >= epoch;
+    }
+
     void clearCache() {
         largeRecords.clear();
     }
 
-    private void findOps(FieldName name, long offset, RecordView record) {
+    /** Fills {@link #ops} from the record at {@code offset}. Returns null if {@link #readKeyRecord} would. */
+    private @Nullable RecordHeader findOps(FieldName name, long offset) {
         ops.clear();
+        LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
+        if (cached != null) {
+            if (!Arrays.equals(cached.key, name.key)
+                    || context.getServiceHash(cached.header.shardId()) != name.serviceHash) {
+                return null;
+            }
+            cached.findOps(name.getField(), ops);
+            return cached.header;
+        }
+        RecordView record = readKeyRecord(name, offset);
+        if (record == null) {
+            return null;
+        }
+        RecordHeader header = RecordHeader.copyFrom(reader, record);
         if (record.getOpCount() >= LargeRecordCache.MIN_OP_COUNT) {
-            largeRecords.findOps(offset, record, name.getField(), ops);
-            return;
+            largeRecords.addEntry(offset, header, record).findOps(name.getField(), ops);
+            return header;
         }
         for (OpCursor op = record.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.GET_ALL
@@ -114,5 +139,6 @@ final class EventLoader {
                 ops.add(op.decode());
             }
         }
+        return header;
     }
 }

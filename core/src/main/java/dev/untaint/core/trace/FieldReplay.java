@@ -1,7 +1,6 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.history.Index;
-import dev.untaint.core.record.RecordView;
 
 /** Folds one field of a final closure record by record, and shows each to a visitor. It keeps no timeline. */
 final class FieldReplay {
@@ -24,7 +23,7 @@ final class FieldReplay {
         long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
         FoldState state = new FoldState();
         loader.reader.visitOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, offset -> {
-            if (isRepaired(offset)) {
+            if (loader.hasReachedEpoch(offset, context.job.epoch())) {
                 return false;
             }
             EventBlock record = new EventBlock(offset, 1);
@@ -37,10 +36,5 @@ final class FieldReplay {
             return true;
         });
         return state;
-    }
-
-    private boolean isRepaired(long offset) {
-        RecordView record = loader.reader.read(offset);
-        return record != null && record.getEpoch() >= context.job.epoch();
     }
 }

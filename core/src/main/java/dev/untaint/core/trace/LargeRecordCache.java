@@ -7,13 +7,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Groups the operations of recently read large records by field. Without it, folding each field of a step that wrote n
- * fields would parse n * n operations. Not thread-safe.
+ * Keeps recently read large records, with their operations grouped by field. Without it, folding each field of a step
+ * that wrote n fields would copy and parse n * n operations. Not thread-safe.
  */
 final class LargeRecordCache {
     /** Smaller records are cheaper to parse again. */
@@ -21,54 +22,65 @@ final class LargeRecordCache {
 
     private static final int MAX_CACHED_OP_COUNT = 1 << 19;
 
-    private record Entry(List<Op> ops, Map<String, IntArrayList> indexesByField, BitSet getAllIndexes) {}
+    /** One decoded record. */
+    static final class Entry {
+        final RecordHeader header;
+        final byte[] key;
 
-    private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
+        private final List<Op> ops = new ArrayList<>();
+        private final Map<String, IntArrayList> indexesByField = new HashMap<>();
+        private final BitSet getAllIndexes = new BitSet();
+
+        private Entry(RecordHeader header, RecordView record) {
+            this.header = header;
+            key = record.getKey().toByteArray();
+            for (OpCursor cursor = record.rewindOps(); cursor.next(); ) {
+                Op op = cursor.decode();
+                if (op instanceof Op.FieldOp fieldOp) {
+                    indexesByField.computeIfAbsent(fieldOp.field(), _ -> new IntArrayList(1)).add(ops.size());
+                } else if (op instanceof Op.GetAll) {
+                    getAllIndexes.set(ops.size());
+                }
+                ops.add(op);
+            }
+        }
+
+        /** Adds the operations on {@code field} to {@code result}, with the get_alls around them. */
+        void findOps(String field, List<Op> result) {
+            int getAllIndex = getAllIndexes.nextSetBit(0);
+            for (int index : indexesByField.getOrDefault(field, IntArrayList.of()).toIntArray()) {
+                if (getAllIndex >= 0 && getAllIndex < index) {
+                    result.add(ops.get(getAllIndex));
+                    getAllIndex = getAllIndexes.nextSetBit(index);
+                }
+                result.add(ops.get(index));
+            }
+            if (getAllIndex >= 0) {
+                result.add(ops.get(getAllIndex));
+            }
+        }
+    }
+
+    private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
     private int cachedOpCount;
 
-    /** Adds the operations of {@code record} on {@code field} to {@code ops}, with the get_alls around them. */
-    void findOps(long offset, RecordView record, String field, List<Op> ops) {
-        Entry entry = entries.get(offset);
-        if (entry == null) {
-            entry = createEntry(record);
-            while (!entries.isEmpty() && cachedOpCount + record.getOpCount() > MAX_CACHED_OP_COUNT) {
-                cachedOpCount -= entries.pollFirstEntry().getValue().ops.size();
-            }
-            cachedOpCount += record.getOpCount();
+    @Nullable Entry findEntry(long offset) {
+        return entries.getAndMoveToLast(offset);
+    }
+
+    /** Decodes a record that is not cached, and evicts the least recently used ones to make room. */
+    Entry addEntry(long offset, RecordHeader header, RecordView record) {
+        Entry entry = new Entry(header, record);
+        while (!entries.isEmpty() && cachedOpCount + entry.ops.size() > MAX_CACHED_OP_COUNT) {
+            cachedOpCount -= entries.removeFirst().ops.size();
         }
-        entries.putLast(offset, entry);
-        int getAllIndex = entry.getAllIndexes.nextSetBit(0);
-        for (int index :
-                entry.indexesByField.getOrDefault(field, IntArrayList.of()).toIntArray()) {
-            if (getAllIndex >= 0 && getAllIndex < index) {
-                ops.add(entry.ops.get(getAllIndex));
-                getAllIndex = entry.getAllIndexes.nextSetBit(index);
-            }
-            ops.add(entry.ops.get(index));
-        }
-        if (getAllIndex >= 0) {
-            ops.add(entry.ops.get(getAllIndex));
-        }
+        cachedOpCount += entry.ops.size();
+        entries.put(offset, entry);
+        return entry;
     }
 
     void clear() {
         entries.clear();
         cachedOpCount = 0;
-    }
-
-    private static Entry createEntry(RecordView record) {
-        Entry entry = new Entry(new ArrayList<>(), new HashMap<>(), new BitSet());
-        for (OpCursor cursor = record.rewindOps(); cursor.next(); ) {
-            Op op = cursor.decode();
-            if (op instanceof Op.FieldOp fieldOp) {
-                entry.indexesByField
-                        .computeIfAbsent(fieldOp.field(), _ -> new IntArrayList(1))
-                        .add(entry.ops.size());
-            } else if (op instanceof Op.GetAll) {
-                entry.getAllIndexes.set(entry.ops.size());
-            }
-            entry.ops.add(op);
-        }
-        return entry;
     }
 }
