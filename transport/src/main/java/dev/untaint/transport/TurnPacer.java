@@ -5,8 +5,8 @@ package dev.untaint.transport;
  * Events then arrive in batches, and their senders need not wake this thread: see journal/turn-pacing.md. Confined to
  * the event loop.
  *
- * <p>The interval is a multiple of the time by which the loop's sleeps overrun, which is its wait for a core. On an idle
- * machine the interval is 0, and one minimal sleep per window keeps the estimate current.
+ * <p>The interval is a multiple of the time by which the loop's sleeps overrun, which is its wait for a core. On an
+ * idle machine the interval is 0, and one minimal sleep per window keeps the estimate current.
  *
  * <p>A window is paced only if the one before it had at least one event per interval, so a lightly loaded node adds no
  * latency. If the rate falls below that while paced, the delay itself may be the cause, as with a client that sends one
@@ -19,9 +19,9 @@ final class TurnPacer {
     private static final long PROBE_NANOS = 1_000;
 
     /** The overrun on an idle machine: timer slack, and the wake-up of a halted core. */
-    private static final long IDLE_OVERRUN_NANOS = 120_000;
+    private static final long IDLE_OVERRUN_NANOS = 100_000;
 
-    private static final int INTERVAL_PER_OVERRUN = 8;
+    private static final int INTERVAL_PER_OVERRUN = 16;
 
     private final long maxIntervalNanos;
     private long intervalNanos;

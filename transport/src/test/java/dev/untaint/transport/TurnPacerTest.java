@@ -22,18 +22,21 @@ class TurnPacerTest {
     @Test
     void batchesAHeavyLoadOnlyWhileTheMachineIsContended() {
         assertThat(countTurns(pacer, HEAVY_GAP_NANOS, IDLE_OVERRUN_NANOS, true)).isGreaterThan(19_900);
-        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true)).isBetween(300, 500);
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
+                .isBetween(300, 500);
         assertThat(countTurns(pacer, HEAVY_GAP_NANOS, IDLE_OVERRUN_NANOS, true)).isGreaterThan(19_900);
     }
 
     @Test
     void neverDelaysWithAMaximumOfZero() {
-        assertThat(countTurns(new TurnPacer(0, 0), HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true)).isEqualTo(20_000);
+        assertThat(countTurns(new TurnPacer(0, 0), HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
+                .isEqualTo(20_000);
     }
 
     @Test
     void leavesASequentialClientMostOfItsThroughput() {
-        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, false)).isGreaterThan(16_000);
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, false))
+                .isGreaterThan(16_000);
     }
 
     /** Returns the turns in the third of three seconds. Events are {@code gapNanos} apart in an open loop. */

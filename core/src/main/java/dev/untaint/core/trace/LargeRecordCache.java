@@ -4,13 +4,13 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps recently read large records, with their operations grouped by field. Without it, folding each field of a step
@@ -37,7 +37,9 @@ final class LargeRecordCache {
             for (OpCursor cursor = record.rewindOps(); cursor.next(); ) {
                 Op op = cursor.decode();
                 if (op instanceof Op.FieldOp fieldOp) {
-                    indexesByField.computeIfAbsent(fieldOp.field(), _ -> new IntArrayList(1)).add(ops.size());
+                    indexesByField
+                            .computeIfAbsent(fieldOp.field(), _ -> new IntArrayList(1))
+                            .add(ops.size());
                 } else if (op instanceof Op.GetAll) {
                     getAllIndexes.set(ops.size());
                 }
@@ -48,7 +50,8 @@ final class LargeRecordCache {
         /** Adds the operations on {@code field} to {@code result}, with the get_alls around them. */
         void findOps(String field, List<Op> result) {
             int getAllIndex = getAllIndexes.nextSetBit(0);
-            for (int index : indexesByField.getOrDefault(field, IntArrayList.of()).toIntArray()) {
+            for (int index :
+                    indexesByField.getOrDefault(field, IntArrayList.of()).toIntArray()) {
                 if (getAllIndex >= 0 && getAllIndex < index) {
                     result.add(ops.get(getAllIndex));
                     getAllIndex = getAllIndexes.nextSetBit(index);
