@@ -6,6 +6,7 @@ import dev.untaint.core.history.Index;
 import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,23 @@ final class SegmentReader implements HistoryReader {
     /** Most frames fit, so they take one copy. */
     private static final int FIRST_COPY_BYTES = 128;
 
+    /** A fold reads a record once for each of its fields, so frames above this size are cached. */
+    private static final int MAX_UNCACHED_FRAME_BYTES = 64 << 10;
+
+    private static final int MAX_CACHED_FRAME_COUNT = 8;
+    private static final long MAX_CACHED_BYTES = 32 << 20;
+
     private final Catalog catalog;
     private final Lookup lookup = new Lookup();
     private final RecordView view = new RecordView();
-    private byte[] frame = new byte[4 * FIRST_COPY_BYTES];
-    private final ByteReader header = new ByteReader(frame);
+    /** By offset, least recently read first. */
+    private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
+
+    private byte[] buffer = new byte[4 * FIRST_COPY_BYTES];
+    /** The loaded frame: {@link #buffer}, or one of {@link #largeFrames}. */
+    private byte[] frame = buffer;
+
+    private final ByteReader header = new ByteReader(buffer);
     private int recordLength;
     private int shardId;
     private long position;
@@ -138,17 +151,39 @@ final class SegmentReader implements HistoryReader {
 
     private void copyFrame(FrameSource source, long offset) {
         int copiedBytes = (int) Math.min(FIRST_COPY_BYTES, source.getEndOffset() - offset);
-        source.copyTo(offset, frame, 0, copiedBytes);
-        header.reset(frame, 0, copiedBytes);
+        source.copyTo(offset, buffer, 0, copiedBytes);
+        header.reset(buffer, 0, copiedBytes);
         recordLength = (int) header.readUnsigned();
         shardId = (int) header.readUnsigned();
         position = header.readUnsigned();
         int frameBytes = getFrameBytes();
-        if (frameBytes > copiedBytes) {
-            if (frameBytes > frame.length) {
-                frame = Arrays.copyOf(frame, Math.max(frameBytes, 2 * frame.length));
-            }
-            source.copyTo(offset + copiedBytes, frame, copiedBytes, frameBytes - copiedBytes);
+        if (frameBytes > MAX_UNCACHED_FRAME_BYTES) {
+            frame = loadLargeFrame(source, offset, frameBytes);
+            return;
         }
+        if (frameBytes > copiedBytes) {
+            if (frameBytes > buffer.length) {
+                buffer = Arrays.copyOf(buffer, Math.max(frameBytes, 2 * buffer.length));
+            }
+            source.copyTo(offset + copiedBytes, buffer, copiedBytes, frameBytes - copiedBytes);
+        }
+        frame = buffer;
+    }
+
+    private byte[] loadLargeFrame(FrameSource source, long offset, int frameBytes) {
+        byte[] bytes = largeFrames.get(offset);
+        if (bytes == null) {
+            long cachedBytes = largeFrames.values().stream()
+                    .mapToLong(cached -> cached.length)
+                    .sum();
+            while (!largeFrames.isEmpty()
+                    && (largeFrames.size() >= MAX_CACHED_FRAME_COUNT || cachedBytes + frameBytes > MAX_CACHED_BYTES)) {
+                cachedBytes -= largeFrames.pollFirstEntry().getValue().length;
+            }
+            bytes = new byte[frameBytes];
+            source.copyTo(offset, bytes, 0, frameBytes);
+        }
+        largeFrames.putLast(offset, bytes);
+        return bytes;
     }
 }

@@ -10,6 +10,7 @@ import static dev.untaint.testkit.Op.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Situations in which other undo tools lose data, on two log groups. Each test has its own keys and attacker. */
@@ -43,6 +45,28 @@ class RepairCasesTest {
     @AfterAll
     static void stopCluster() {
         script.close();
+    }
+
+    /** Copying each record once per field takes minutes at this size. */
+    @Test
+    @Timeout(60)
+    void repairsStepsThatWriteTheMaximumFieldCount() throws Exception {
+        int fieldCount = 100_000;
+        for (String principal : List.of("wide-attacker", "wide-user")) {
+            script.runCommand(
+                    principal,
+                    "wide",
+                    IntStream.range(0, fieldCount)
+                            .mapToObj(index -> add("f" + index, 1))
+                            .toArray(Op[]::new));
+        }
+
+        AdminClient admin = script.cluster().getAdminClient();
+        RepairStatus repair = admin.awaitRepair(
+                admin.createRepair(Selector.ofPrincipal("wide-attacker"), true), RepairStatus::isDone);
+
+        assertThat(script.getList(repair, "exposed")).isEmpty();
+        assertThat(script.getFields("s0", "wide").values()).hasSize(fieldCount).containsOnly(1);
     }
 
     @Test
