@@ -12,7 +12,8 @@ import java.util.Objects;
  *
  * @param open whether appends of {@code writerEpoch} are accepted
  * @param sequence the last append of {@code writerEpoch}
- * @param crashCount owners that ended without a release, and so may have lost query records
+ * @param lastCrashMillis the id limit of the last owner that ended without a release, or 0. Query records up to that
+ *     time may be lost.
  */
 public record StreamState(
         int shardId,
@@ -24,7 +25,7 @@ public record StreamState(
         long sequence,
         long endPosition,
         long idLimitMillis,
-        long crashCount,
+        long lastCrashMillis,
         StreamSummary summary) {
 
     static final Codec<StreamState> CODEC = Codecs.get(StreamState.class);
@@ -41,7 +42,8 @@ public record StreamState(
                 .orElse(0);
         // Until its first append, the new shard counts as having all of the pending effects.
         var inherited = new StreamSummary(0, summary.pendingEffects(), summary.epoch(), summary.finishedEpoch(), 0, 0);
-        return new StreamState(newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, crashCount, inherited);
+        return new StreamState(
+                newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, lastCrashMillis, inherited);
     }
 
     StreamState withOwner(StreamMessage.OpenStream owner) {
@@ -55,7 +57,7 @@ public record StreamState(
                 0,
                 endPosition,
                 idLimitMillis,
-                crashCount + (released ? 0 : 1),
+                released ? lastCrashMillis : idLimitMillis,
                 summary);
     }
 
@@ -71,7 +73,7 @@ public record StreamState(
                 append.sequence(),
                 endPosition + append.recordCount(),
                 release ? append.idLimitMillis() : Math.max(idLimitMillis, append.idLimitMillis()),
-                crashCount,
+                lastCrashMillis,
                 Objects.requireNonNullElse(append.summary(), summary));
     }
 
@@ -86,7 +88,7 @@ public record StreamState(
                 sequence,
                 endPosition,
                 idLimitMillis,
-                crashCount,
+                lastCrashMillis,
                 summary);
     }
 

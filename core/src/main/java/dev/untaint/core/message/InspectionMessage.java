@@ -13,10 +13,20 @@ public sealed interface InspectionMessage extends Message {
     record Inspect(long inspectionId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects)
             implements InspectionMessage {}
 
-    /** {@code keys} and {@code effects} are in the order of the question. */
+    /**
+     * {@code keys} and {@code effects} are in the order of the question.
+     *
+     * @param recordedBeforeMillis after a flush, each command with an earlier id from this shard is in the log, or
+     *     never will be
+     */
     @Tag(113)
     record Inspected(
-            long inspectionId, boolean hasRules, Counters counters, List<KeyResult> keys, List<EffectState> effects)
+            long inspectionId,
+            long recordedBeforeMillis,
+            boolean hasRules,
+            Counters counters,
+            List<KeyResult> keys,
+            List<EffectState> effects)
             implements InspectionMessage {}
 
     /** Asks for the clean values of a key's fields, and for the rules that the key breaks with them in place. */

@@ -34,6 +34,15 @@ final class Admission {
         return floor;
     }
 
+    /** Returns the cluster time at which the oldest running command step started, or the current one. */
+    long getOldestStepMillis(long nowMillis) {
+        long oldestMillis = context.clusterClock.getMillis(nowMillis);
+        for (ActiveStep step : commandSteps) {
+            oldestMillis = Math.min(oldestMillis, step.getTimeMillis());
+        }
+        return oldestMillis;
+    }
+
     void requestStep(Call call) {
         if (!call.hasEnded()) {
             long now = context.getMonotonicMillis();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Answers the admin API's questions that need the service's code or the shard's state. It changes nothing and takes no
@@ -42,7 +43,9 @@ final class Inspector {
             return;
         }
         activeCount++;
-        Runnable answer = () -> evaluateKeys(senderNodeId, question);
+        long recordedBeforeMillis = session.admission.getOldestStepMillis(now);
+        Runnable answer =
+                () -> evaluateKeys(question, keys -> sendAnswer(senderNodeId, question, recordedBeforeMillis, keys));
         if (question.flush()) {
             session.queryBuffer.flush();
             awaitFlush(session.stream.getLastPosition(), now + FLUSH_TIMEOUT_MILLIS, answer);
@@ -60,18 +63,15 @@ final class Inspector {
         }
     }
 
-    private void evaluateKeys(int senderNodeId, Inspect question) {
+    private void evaluateKeys(Inspect question, Consumer<List<KeyResult>> onResults) {
         if (question.keys().isEmpty()) {
-            sendAnswer(senderNodeId, question, List.of());
+            onResults.accept(List.of());
             return;
         }
-        session.submit(
-                () -> question.keys().stream().map(this::evaluateKey).toList(),
-                keys -> sendAnswer(senderNodeId, question, keys),
-                error -> {
-                    activeCount--;
-                    session.onStoreError(error);
-                });
+        session.submit(() -> question.keys().stream().map(this::evaluateKey).toList(), onResults, error -> {
+            activeCount--;
+            session.onStoreError(error);
+        });
     }
 
     private KeyResult evaluateKey(KeyPreview preview) {
@@ -107,7 +107,7 @@ final class Inspector {
         return context.code.findBrokenRules(preview.key(), fields);
     }
 
-    private void sendAnswer(int receiverNodeId, Inspect question, List<KeyResult> keys) {
+    private void sendAnswer(int receiverNodeId, Inspect question, long recordedBeforeMillis, List<KeyResult> keys) {
         activeCount--;
         Map<Counter, Long> counts = context.getCounts();
         Counters counters = new Counters(
@@ -121,7 +121,13 @@ final class Inspector {
                 .network()
                 .send(
                         receiverNodeId,
-                        new Inspected(question.inspectionId(), context.code.hasRules(), counters, keys, effects));
+                        new Inspected(
+                                question.inspectionId(),
+                                recordedBeforeMillis,
+                                context.code.hasRules(),
+                                counters,
+                                keys,
+                                effects));
     }
 
     private EffectState getEffectState(EffectPreview effect) {

@@ -6,10 +6,11 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.ExposedQueries;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.replica.ShardInspections;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
-import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,7 +23,9 @@ final class GroupReportEndpoints {
     static final String KIND_MEMBER = "kind";
 
     private static final String PATH = AccessControl.INTERNAL_PATH + "repairs/";
-    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Covers the difference between the clocks of two shards. */
+    private static final long CLOCK_MARGIN_MILLIS = 1_000;
 
     /** Writes the rows of one part. */
     private interface Part {
@@ -119,12 +122,24 @@ final class GroupReportEndpoints {
 
     /** Has the shards flush their query records, and answers whether any may be missing. */
     private void checkQueryGaps(Context context) {
-        boolean expired = !GroupClosure.read(services, context).isReplayable();
-        boolean silentOrLossy = services.replicas().getInspections().inspectGroup(true, FLUSH_TIMEOUT).values().stream()
-                .anyMatch(answer ->
-                        answer.isEmpty() || answer.orElseThrow().counters().lostQueryReads() > 0);
-        boolean crashed =
-                services.local().readGroup(LogGroup::getStreams).stream().anyMatch(stream -> stream.crashCount() > 0);
-        Json.respond(context, expired || silentOrLossy || crashed);
+        GroupClosure source = GroupClosure.read(services, context);
+        boolean silentOrLossy =
+                services
+                        .replicas()
+                        .getInspections()
+                        .inspectGroup(true, ShardInspections.FLUSH_TIMEOUT)
+                        .values()
+                        .stream()
+                        .anyMatch(answer -> answer.isEmpty()
+                                || answer.orElseThrow().counters().lostQueryReads() > 0);
+        // No value is corrupted before the first member has its id.
+        long firstMemberMillis = source.closure().batches().stream()
+                .flatMapToLong(batch -> Arrays.stream(batch.ids()))
+                .map(Ids::getTimeMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        boolean crashed = services.local().readGroup(LogGroup::getStreams).stream()
+                .anyMatch(stream -> stream.lastCrashMillis() + CLOCK_MARGIN_MILLIS >= firstMemberMillis);
+        Json.respond(context, !source.isReplayable() || silentOrLossy || crashed);
     }
 }

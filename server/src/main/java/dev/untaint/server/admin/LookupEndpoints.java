@@ -1,5 +1,7 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.StreamState;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -11,17 +13,22 @@ import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.format.SelectorJson;
 import dev.untaint.server.admin.format.StepPage;
+import dev.untaint.server.replica.ShardInspections;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The lookups of requests in one log group, which only nodes call. {@link Lookups} combines their results. */
 final class LookupEndpoints {
     static final String MATCHES_PATH = AccessControl.INTERNAL_PATH + "matches";
     static final String STEPS_PATH = AccessControl.INTERNAL_PATH + "steps";
     static final String HAS_OLDER_PATH = AccessControl.INTERNAL_PATH + "has-older-records";
+    static final String UNRECORDED_PATH = AccessControl.INTERNAL_PATH + "shards-with-unrecorded-commands";
     static final int MAX_REQUEST_STEPS = 1_000;
 
     private final AdminServices services;
@@ -35,6 +42,28 @@ final class LookupEndpoints {
         routes.post(MATCHES_PATH, routing.onGroup(routing.asGroupList(this::prepareMatches)));
         routes.post(STEPS_PATH, routing.onGroup(routing.asGroupList(this::prepareSteps)));
         routes.get(HAS_OLDER_PATH, routing.onGroup(this::checkOlderRecords));
+        routes.get(UNRECORDED_PATH, routing.onGroup(this::listUnrecordedShards));
+    }
+
+    /** Answers with the names of the shards that may still append the first record of a command up to a time. */
+    private void listUnrecordedShards(Context context) {
+        long timeMillis = Parameters.parseCount("time_millis", Parameters.require(context, "time_millis"));
+        Set<Integer> openShardIds = services.local().readGroup(LogGroup::getStreams).stream()
+                .filter(StreamState::open)
+                .map(StreamState::shardId)
+                .collect(Collectors.toSet());
+        List<String> names = new ArrayList<>();
+        services.replicas()
+                .getInspections()
+                .inspectGroup(true, ShardInspections.FLUSH_TIMEOUT)
+                .forEach((shard, answer) -> {
+                    // A silent shard can append until the group closes its stream.
+                    if (answer.map(inspected -> inspected.recordedBeforeMillis() <= timeMillis)
+                            .orElseGet(() -> openShardIds.contains(shard.id()))) {
+                        names.add(shard.getName());
+                    }
+                });
+        Json.respond(context, names);
     }
 
     /** Answers whether the group has, or had, records from before a time. */

@@ -34,8 +34,8 @@ final class SelectorResolver {
     /** How long a node waits for the coordinator to resolve a selector. */
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    /** A command that has got its id needs a moment until its first record is durable. */
-    private static final long DURABILITY_DELAY_MILLIS = 500;
+    private static final Duration RECORDING_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration RECORDING_POLL_INTERVAL = Duration.ofMillis(100);
 
     private static final int MAX_ANCESTOR_LOOKUPS = 1_000;
     private static final int MAX_NAMED_IDS = 10;
@@ -79,7 +79,7 @@ final class SelectorResolver {
         long retainedFromMillis =
                 Math.max(0, nowMillis - services.replicas().getContext().retentionMillis());
         checkRetention(base, retainedFromMillis);
-        Thread.sleep(Math.clamp(base.toMillis() + DURABILITY_DELAY_MILLIS - nowMillis, 0, DURABILITY_DELAY_MILLIS));
+        awaitRecords(base.toMillis());
         Map<Long, Request> candidates =
                 base.fromMillis() > base.toMillis() ? Map.of() : findRequests(terms.withoutCriteria(base.toMillis()));
         List<Request> matches = candidates.values().stream()
@@ -110,6 +110,27 @@ final class SelectorResolver {
                         matches.size() - (long) markedIds.length,
                         unknownRequestIds,
                         findUnknownTraceIds(terms.traceIds(), candidates)));
+    }
+
+    /** Waits until each command up to {@code toMillis} is in the history, where a running first step is not yet. */
+    private void awaitRecords(long toMillis) throws InterruptedException {
+        String target = LookupEndpoints.UNRECORDED_PATH + "?time_millis=" + toMillis;
+        long deadlineNanos = System.nanoTime() + RECORDING_TIMEOUT.toNanos();
+        while (true) {
+            List<String> shardNames =
+                    services.groups().getFromAll(target, String[].class, LeaderClient.LONG_TIMEOUT).stream()
+                            .flatMap(Arrays::stream)
+                            .toList();
+            if (shardNames.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw ApiException.createUnavailable(
+                        "the shards " + shardNames + " have not recorded all commands up to "
+                                + Json.formatTime(toMillis) + " within " + RECORDING_TIMEOUT.toSeconds() + " s");
+            }
+            Thread.sleep(RECORDING_POLL_INTERVAL);
+        }
     }
 
     /** The tracer would refuse such a selector, but cannot tell from the ids that are found in what is left. */

@@ -18,6 +18,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends questions to shards, and matches their answers. Thread-safe. A question is forgotten at its timeout. */
 public final class ShardInspections {
+    /** How long to wait for the answer to a flush. A shard waits for its store for half of it. */
+    public static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
     private record Question(int shardId, long inspectionId) {}
 
     private final LogNodeContext node;
