@@ -69,3 +69,11 @@ noise exceeds the effect. History that is interleaved with the incident was not 
 - **Memtables are on the heap**, as a few primitive arrays, so they need no such protocol. They are bounded.
 - **Background threads have normal priority.** Java's priorities have no effect on Linux, and a thread that is starved
   by `nice` delays every safepoint of the JVM.
+
+## Unmapping interrupts readers
+
+Readers take no lock, and retry when a merge has unmapped their file. The model test once failed with `ClosedByInterruptException`,
+although nothing interrupts its thread. The JVM does: `Arena.close` aborts an access in progress with an asynchronous exception, and that
+sets the interrupt status. A loop that closed 1,500 shared arenas under a reader saw it 7 times on JDK 25.0.3. In production it would have
+failed the reader's next file operation, or ended the thread that scrubs and expires. The retry now clears the status, and a worker ends
+only when it is closed.

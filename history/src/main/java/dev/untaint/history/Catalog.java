@@ -48,6 +48,7 @@ final class Catalog {
         if (version == readVersion) {
             throw error;
         }
+        MappedFile.clearUnmapInterrupt();
     }
 
     long getStartOffset() {

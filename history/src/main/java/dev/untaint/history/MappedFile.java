@@ -78,6 +78,14 @@ final class MappedFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
+    /**
+     * Call it after a read has failed because its file was unmapped. The JVM aborts an access that is in progress with
+     * an asynchronous exception, and sets the thread's interrupt status, which would fail its next file operation.
+     */
+    static void clearUnmapInterrupt() {
+        var _ = Thread.interrupted();
+    }
+
     private static long countPages(long byteCount) {
         return Math.ceilDiv(byteCount, PAGE_BYTES);
     }

@@ -55,6 +55,7 @@ final class Scrubber {
             if (file.isOpen()) {
                 throw error;
             }
+            MappedFile.clearUnmapInterrupt();
         }
         position += byteCount;
         if (position == file.getBodyBytes() || !file.isOpen()) {

@@ -72,8 +72,8 @@ final class Worker implements AutoCloseable {
                 if (!ready && wakeUps.tryAcquire(INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
                     wakeUps.drainPermits();
                 }
-            } catch (InterruptedException error) {
-                return;
+            } catch (InterruptedException _) {
+                // Only closed ends the loop: see MappedFile.clearUnmapInterrupt for another source of interrupts.
             }
         }
     }
