@@ -5,8 +5,13 @@ import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -21,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of a {@link TestGroup}, with the faults that can be injected into it. */
 final class TestReplica {
+    private static final int PORT_COUNT = 8_000;
+
+    /** Ports are not reused, because concurrent tests would take that of a stopped replica. */
+    private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger(new Random().nextInt(PORT_COUNT));
+
     private final int index;
     private final Path directory;
     private final ThreadPoolExecutor owner =
@@ -44,7 +54,7 @@ final class TestReplica {
     /** Picks a port below the ephemeral range, so that no connection takes it while the replica is stopped. */
     static InetSocketAddress findFreeAddress() {
         for (int attempt = 0; attempt < 100; attempt++) {
-            int port = 1024 + new Random().nextInt(8000);
+            int port = 1024 + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
             try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return (InetSocketAddress) socket.getLocalSocketAddress();
             } catch (IOException inUse) {
@@ -159,11 +169,25 @@ final class TestReplica {
 
     /** Returns the files whose path below the data directory matches {@code pattern}, sorted by name. */
     List<Path> findFiles(String pattern) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(path -> directory.relativize(path).toString().matches(pattern))
-                    .sorted()
-                    .toList();
-        }
+        List<Path> files = new ArrayList<>();
+        Files.walkFileTree(directory, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+                if (directory.relativize(path).toString().matches(pattern)) {
+                    files.add(path);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            /** A running replica renames and deletes files during the walk. */
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException error) throws IOException {
+                return error instanceof NoSuchFileException
+                        ? FileVisitResult.CONTINUE
+                        : super.visitFileFailed(path, error);
+            }
+        });
+        return files.stream().sorted().toList();
     }
 
     static void flipBit(Path file, long offset) throws IOException {
