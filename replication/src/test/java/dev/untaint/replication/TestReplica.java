@@ -179,7 +179,7 @@ final class TestReplica {
                 return FileVisitResult.CONTINUE;
             }
 
-            /** A running replica renames and deletes files during the walk. */
+            // A running replica renames and deletes files during the walk.
             @Override
             public FileVisitResult visitFileFailed(Path path, IOException error) throws IOException {
                 return error instanceof NoSuchFileException
