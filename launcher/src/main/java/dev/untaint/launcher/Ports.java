@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Tests whether local ports can be bound. */
 public final class Ports {
@@ -15,6 +16,11 @@ public final class Ports {
     private static final int SEARCH_END = 32_768;
 
     private static final int SEARCH_START = 23_000;
+
+    /** JVMs with different numbers search different ports, so none takes the port of another's stopped node. */
+    private static final @Nullable Integer PARTITION = Integer.getInteger("untaint.portPartition");
+
+    private static final int PARTITION_COUNT = 16;
     private static final int MAX_ATTEMPTS = 100;
 
     private Ports() {}
@@ -22,8 +28,10 @@ public final class Ports {
     /** Returns the first of {@code count} consecutive loopback ports that are free now, chosen at random. */
     public static int findFreeRange(int count) {
         String host = InetAddress.getLoopbackAddress().getHostAddress();
+        int size = (SEARCH_END - SEARCH_START) / (PARTITION == null ? 1 : PARTITION_COUNT);
+        int start = SEARCH_START + (PARTITION == null ? 0 : PARTITION % PARTITION_COUNT * size);
         return ThreadLocalRandom.current()
-                .ints(MAX_ATTEMPTS, SEARCH_START, SEARCH_END - count)
+                .ints(MAX_ATTEMPTS, start, start + size - count)
                 .filter(first -> IntStream.range(first, first + count).allMatch(port -> isFree(host, port)))
                 .findFirst()
                 .orElseThrow(() -> new LaunchException("found no range of " + count + " free ports"));
