@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class SelectorResolutionTest {
     private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("sellers", "set_rate", Long.class);
@@ -46,6 +47,27 @@ class SelectorResolutionTest {
                             },
                             PUBLIC)
                     .build());
+        }
+    }
+
+    @Test
+    void resolvesWhileTheStatusListsACrashedShard(@TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster = new ProcessCluster(directory, ProcessCluster.createSpec())) {
+            cluster.getNodes().up();
+            cluster.runCommand("attacker", "shop", Op.set("rate", 99));
+            cluster.getNodes().kill("s1-0");
+            ProcessCluster.waitUntil(
+                    "down_shards is [s1-0]",
+                    () -> cluster.admin
+                            .getClusterStatus()
+                            .path("down_shards")
+                            .toString()
+                            .equals("[\"s1-0\"]"));
+
+            JsonNode counts =
+                    cluster.admin.checkSelection(new Selector("attacker", null, null, null, null, "s0", null, null));
+
+            assertThat(counts.path("matched_requests").asInt()).isEqualTo(1);
         }
     }
 

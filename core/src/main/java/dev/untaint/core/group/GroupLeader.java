@@ -65,6 +65,10 @@ final class GroupLeader {
         }
     }
 
+    @Nullable ShardSession findSession(int shardId) {
+        return sessions.get(shardId);
+    }
+
     void onApplied() {
         addSessions();
         term.onApplied();

@@ -118,6 +118,21 @@ public final class LogGroup implements ReplicatedStateMachine {
         return List.copyOf(state.getStreams());
     }
 
+    /** Returns whether the leader knows that a shard of its group cannot serve. */
+    public boolean isShardDown(int shardId) {
+        ShardSession session = leader == null ? null : leader.findSession(shardId);
+        return session != null && session.isDown();
+    }
+
+    /** Returns whether the stream is closed. If not, the leader proposes to close it once its owner has no lease. */
+    public boolean tryCloseStream(int shardId) {
+        ShardSession session = leader == null ? null : leader.findSession(shardId);
+        if (session != null) {
+            session.closeIfLeaseExpired();
+        }
+        return !state.getStream(shardId).open();
+    }
+
     /** Returns whether this group has committed the repair, even if its closure has expired since. */
     public boolean hasCommitted(long repairId) {
         return state.getCommitsAfter(0).stream().anyMatch(commit -> commit.repairId() == repairId);

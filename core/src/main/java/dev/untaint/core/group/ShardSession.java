@@ -158,6 +158,17 @@ final class ShardSession {
         }
     }
 
+    /** Returns whether the stream is closed, or its owner's lease has expired. */
+    boolean isDown() {
+        return !stream.getState().open() || !stream.mayHoldLease();
+    }
+
+    void closeIfLeaseExpired() {
+        if (!stream.mayHoldLease()) {
+            stream.close();
+        }
+    }
+
     private boolean hasAcknowledged(Stamp fence) {
         return status != null && fence.equals(status.fence());
     }

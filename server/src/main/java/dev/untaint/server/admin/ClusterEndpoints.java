@@ -85,6 +85,11 @@ final class ClusterEndpoints {
     private void getGroupStatus(Context context) {
         Topology topology = replicas.getContext().topology().get();
         List<StreamState> streams = local.readGroup(LogGroup::getStreams);
+        List<String> downShards = local.readGroup(group -> streams.stream()
+                .map(StreamState::shardId)
+                .filter(group::isShardDown)
+                .map(shardId -> topology.getShard(shardId).getName())
+                .toList());
         Json.respond(
                 context,
                 new GroupStatus(
@@ -96,11 +101,7 @@ final class ClusterEndpoints {
                                 .mapToLong(stream -> stream.summary().pendingEffects())
                                 .sum(),
                         replicas.getHistoryBytes(),
-                        streams.stream()
-                                .filter(stream -> !stream.open())
-                                .map(stream ->
-                                        topology.getShard(stream.shardId()).getName())
-                                .toList()));
+                        downShards));
     }
 
     private void getClusterStatus(Context context) throws Exception {

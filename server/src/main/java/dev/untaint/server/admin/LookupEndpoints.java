@@ -1,7 +1,5 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.group.StreamState;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -20,8 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The lookups of requests in one log group, which only nodes call. {@link Lookups} combines their results. */
 final class LookupEndpoints {
@@ -48,10 +44,6 @@ final class LookupEndpoints {
     /** Answers with the names of the shards that may still append the first record of a command up to a time. */
     private void listUnrecordedShards(Context context) {
         long timeMillis = Parameters.parseCount("time_millis", Parameters.require(context, "time_millis"));
-        Set<Integer> openShardIds = services.local().readGroup(LogGroup::getStreams).stream()
-                .filter(StreamState::open)
-                .map(StreamState::shardId)
-                .collect(Collectors.toSet());
         List<String> names = new ArrayList<>();
         services.replicas()
                 .getInspections()
@@ -59,7 +51,7 @@ final class LookupEndpoints {
                 .forEach((shard, answer) -> {
                     // A silent shard can append until the group closes its stream.
                     if (answer.map(inspected -> inspected.recordedBeforeMillis() <= timeMillis)
-                            .orElseGet(() -> openShardIds.contains(shard.id()))) {
+                            .orElseGet(() -> !services.local().readGroup(group -> group.tryCloseStream(shard.id())))) {
                         names.add(shard.getName());
                     }
                 });
