@@ -12,12 +12,13 @@ verification did not finish, so it guided the work and is not a result.
 | the same with 4 generators | Loading fell to about 4,000 requests/s. | Clients retried a 429 every 20 ms. That filled the gateways' tunnels, latency rose, and the limiter refused more. | exponential backoff, and a gateway shard per machine: 31,000 requests/s |
 | 130 shards, 4 groups | The longest hold was 1,493 ms, after a fenced round of 221 ms. | See [the compiler](#the-compiler). | trap limits of 0 |
 | | Exporting 21 million steps took 48 s. | 7 GB of JSON went through one log node's tunnel. | `compression=zstd`, and reports read per group: 104 million steps in 110 s |
-| 12 groups on 12 machines | Three machines had two leaders, and three had none. | A JVM that started 750 ms late lost its group's first election. | The other replicas wait 2.5 s. One start in three still misplaced 1 leader of 24. |
+| 12 groups on 12 machines | Three machines had two leaders, and three had none. | A JVM that started 750 ms late lost its group's first election. | The other replicas wait 2.5 s. Two starts in four still misplaced 1 leader of 24, so later runs started the preferred replicas 4 s early. |
 | | Tracing took 13.3 s, while most leaders used one core (unverified). | Two `seller` shards found most members, and their groups shared machines. | a shard of each busy service in every group |
 | | The sweep took 8.2 s (unverified). | 8 `ledger` shards had about 170,000 keys each, on saturated machines. | 48 shards: 2.5 s |
 | 1,000 shards, 66 machines, 12 groups | The run started again after 7 s. | G1 grew a heap under `-XX:+AlwaysPreTouch`. That pause took 1,261 ms and deposed a leader. | `-Xms` equal to `-Xmx` |
 | | Two fences were aborted, and the hold was 4,785 ms. | The hottest keys' shards shared saturated 4-core machines with 11 others. Query p99 was 1 s before the repair. | 89 machines, of which the 6 hottest shards have their own |
-| 264 shards | A verification failed at its last stage. | A service machine was lost, with its shards. | none: the run was repeated |
+| 264 shards | The hold was 897 ms, after a fenced round of 74 ms. | Classes loaded at the activation crossed the metaspace threshold. The `order` shards paused for full collections of 295 to 623 ms. | `-XX:MetaspaceSize=256m`: 629 ms |
+| 118 machines | Two verifications did not finish. | The provider lost a machine during each. | none: the verifier does not retry an export or a read |
 
 The 1,000-shard run on 66 machines was verified: 2,411,546 requests in 41.7 s, at a throughput ratio of 0.63.
 
@@ -48,7 +49,20 @@ took that for recompilation: C2 compiles a branch that was never taken, such as 
 every shard at once. We did not confirm it with a compilation log.
 
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes C2 compile those branches. `distributed.yaml` sets it. It is not the default, since
-its cost in CPU per call was not measured alone.
+its cost in CPU per call was not measured alone. It did not remove the stall: for 300 ms after the activation, all shards together still
+answer less than half of the load. Those runs had no AOT cache, so the repair's classes were also loaded from jars. Next we would log
+deoptimizations, and time a second repair in the same JVMs.
+
+## The selective fence
+
+It is not built. The full fence kept 0.999 to 1.000 of untainted throughput, and 0.995 in the worst second, so throughput does not need it.
+The hold misses its target, at 629 to 909 ms, but the fenced round took 65 to 180 ms, and the two-phase commit about 40 ms more. The
+rest comes after the activation and delays queries too, which no fence holds. A selective fence would hold fewer commands, and end none of that.
+
+## Leaders
+
+A machine with two leaders cost 2.7 s of tracing (7.9 s against 5.2 s). Leadership is never handed back to the preferred replica, so
+this stays after a failover. A transfer while no repair runs is the missing piece.
 
 ## Pacing
 

@@ -54,13 +54,13 @@ final class Chart {
         }
     }
 
-    /** Draws a vertical line. Labels on different {@code row}s, 0 or 1, do not overlap. */
-    void addMarker(double x, String label, int row) {
+    /** Draws a vertical line. Its label is on {@code row} 0 or 1, and to the left or the right of it. */
+    void addMarker(double x, String label, int row, boolean isLeft) {
         int y = TOP - 14 + 11 * row;
         append("<path d='M%.1f %dV%d' stroke='#555' stroke-dasharray='3'/>", toX(x), y - 8, BOTTOM);
         append(
-                "<text x='%.1f' y='%d' font-size='11' text-anchor='%s'> %s</text>",
-                toX(x) + (row == 0 ? -3 : 3), y, row == 0 ? "end" : "start", label);
+                "<text x='%.1f' y='%d' font-size='11' text-anchor='%s'>%s</text>",
+                toX(x) + (isLeft ? -3 : 3), y, isLeft ? "end" : "start", label);
     }
 
     String toSvg() {

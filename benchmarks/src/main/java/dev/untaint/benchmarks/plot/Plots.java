@@ -59,7 +59,9 @@ public final class Plots {
         for (JsonNode change : result.required("states")) {
             String state = change.required("state").stringValue();
             double seconds = change.required("start_millis").asDouble() / THOUSAND;
-            charts.forEach(chart -> chart.addMarker(seconds, state, state.equals("fencing") ? 0 : 1));
+            // The short phases start close together, so their labels go in different directions.
+            int row = state.equals("fencing") ? 0 : 1;
+            charts.forEach(chart -> chart.addMarker(seconds, state, row, state.equals("staging")));
         }
         return charts;
     }
