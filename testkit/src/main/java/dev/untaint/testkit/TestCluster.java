@@ -44,7 +44,7 @@ public final class TestCluster implements AutoCloseable {
     private final ServiceClient services;
     private final AdminClient admin;
 
-    private TestCluster(InProcessCluster nodes) {
+    TestCluster(InProcessCluster nodes) {
         this.nodes = nodes;
         this.services = new ServiceClient(nodes.getClusterFile());
         this.admin = new AdminClient(nodes.getClusterFile());
