@@ -8,6 +8,10 @@
   </parent>
   <artifactId>untaint-cli</artifactId>
   <description>The untaint command.</description>
+  <properties>
+    <!-- Its tests mostly wait for leases and elections. One JVM on 2 cores, and four on 32. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
