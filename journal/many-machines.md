@@ -20,7 +20,8 @@ verification did not finish, so it guided the work and is not a result.
 | 264 shards | The hold was 897 ms, after a fenced round of 74 ms. | Classes loaded at the activation crossed the metaspace threshold. The `order` shards paused for full collections of 295 to 623 ms. | `-XX:MetaspaceSize=256m`: 629 ms |
 | 118 machines | Two verifications did not finish. | The provider lost a machine during each. | none: the verifier does not retry an export or a read |
 
-The 1,000-shard run on 66 machines was verified: 2,411,546 requests in 41.7 s, at a throughput ratio of 0.63.
+The 1,000-shard run on 66 machines was verified: 2,411,546 requests in 41.7 s, at a throughput ratio of 0.63. The run with faults on the
+full history took 16.4 s for 2,322,889 requests, at a ratio of 0.955, but it is one of the two unverified ones.
 
 ## Changes to the repair
 
