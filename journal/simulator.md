@@ -63,3 +63,9 @@ Each line removes one safeguard from a copy of `core`, and runs seeds 0 to 1,999
 The check of a closed stream's lease first failed 2 seeds, and then none after a change of the workload. It took a fault
 that drops directives but not appends, and requests aimed at the faulty shard. 2,000 seeds reach no schedule that needs
 the four safeguards with a zero, so run a long range before a release.
+
+## 200,000 seeds before the release
+
+Seeds 1,000,000 to 1,200,003 on commit `0fa9909` had one failure, seed 1160747: a delayed child request never fell due. A log node had
+just restarted with its clock 32 minutes ahead, had heard only that clock, and gave it to a shard. The shard's ids stayed 32 minutes in
+the future, where a selector that ends now would also have missed them. A node now gives out no time until it has heard two clocks.

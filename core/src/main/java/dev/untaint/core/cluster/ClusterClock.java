@@ -10,6 +10,8 @@ import java.util.function.IntSupplier;
  * different machines, so one wrong clock must not hide a forged request. It runs on the node's owner thread.
  */
 public final class ClusterClock {
+    public static final long UNKNOWN_MILLIS = 0;
+
     private static final long BROADCAST_MILLIS = 250;
     private static final long AGREEMENT_MILLIS = 1_000;
 
@@ -30,6 +32,23 @@ public final class ClusterClock {
     public void onSample(int senderNodeId, ControlMessage.TimeSample sample) {
         sources[NodeIds.getReplica(senderNodeId)].addSample(
                 sample.wallMillis(), environment.clock().getMonotonicMillis());
+    }
+
+    /**
+     * Returns whether {@link #getMillis} is not ahead because of one wrong clock. That takes two sources, which a node
+     * lacks just after its start. A time from the future would stay in a shard's ids, and expire history early.
+     */
+    public boolean isReliable() {
+        int knownCount = 0;
+        for (RemoteClock source : sources) {
+            knownCount += source.isKnown() ? 1 : 0;
+        }
+        return knownCount >= 2;
+    }
+
+    /** Returns {@link #getMillis} if it is reliable, and otherwise {@link #UNKNOWN_MILLIS}. */
+    public long getReliableMillis() {
+        return isReliable() ? getMillis() : UNKNOWN_MILLIS;
     }
 
     /** Without all three sources, returns the earliest: an id from the future cannot be taken back. */

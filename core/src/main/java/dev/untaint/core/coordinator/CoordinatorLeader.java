@@ -94,6 +94,9 @@ final class CoordinatorLeader {
     }
 
     private void reconcile() {
+        if (!node.clusterClock().isReliable()) {
+            return;
+        }
         layoutControl.reconcile();
         scheduler.reconcile();
         policy.reconcile();

@@ -110,7 +110,7 @@ final class CopySource {
                 new ControlMessage.CopyReply(
                         transfer.id(),
                         request.pageIndex(),
-                        term.node.clusterClock().getMillis(),
+                        term.node.clusterClock().getReliableMillis(),
                         page));
         Closure missing = term.state.getSavedClosures().stream()
                 .filter(closure -> closure.epoch() <= request.maxEpoch()

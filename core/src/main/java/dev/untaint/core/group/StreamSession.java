@@ -82,6 +82,9 @@ final class StreamSession {
             }
             return;
         }
+        if (!term.node.clusterClock().isReliable()) {
+            return; // The shard asks again.
+        }
         StreamState stream = getState();
         boolean sameProcess = request.processId() == stream.processId() && stream.writerEpoch() > 0;
         if (changingOwner || (sameProcess ? request.openSequence() < stream.openSequence() : mayHoldLease())) {
@@ -127,7 +130,7 @@ final class StreamSession {
                         stream.writerEpoch(),
                         stream.endPosition(),
                         stream.idLimitMillis(),
-                        term.node.clusterClock().getMillis()));
+                        term.node.clusterClock().getReliableMillis()));
     }
 
     void onAppend(Append append) {
@@ -150,7 +153,7 @@ final class StreamSession {
             heardMillis = term.node.getMonotonicMillis();
             term.propose(
                     new GroupCommand.AppendRecords(
-                            shard.id(), term.node.clusterClock().getMillis(), append),
+                            shard.id(), term.node.clusterClock().getReliableMillis(), append),
                     () -> {
                         if (getState().sequence() != append.sequence()) {
                             close(); // The positions have a gap, so the shard must recover from the log.
@@ -176,7 +179,7 @@ final class StreamSession {
                             term.number,
                             stream.writerEpoch(),
                             stream.sequence(),
-                            term.node.clusterClock().getMillis()));
+                            term.node.clusterClock().getReliableMillis()));
         });
     }
 

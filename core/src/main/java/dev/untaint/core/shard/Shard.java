@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Leases;
@@ -215,7 +216,9 @@ public final class Shard {
             case StreamMessage.StreamOpened opened -> onStreamOpened(senderNodeId, opened);
             case StreamMessage.AppendAck ack
             when ack.writerEpoch() == writerEpoch -> {
-                context.clusterClock.addSample(ack.clusterTimeMillis(), context.getMonotonicMillis());
+                if (ack.clusterTimeMillis() != ClusterClock.UNKNOWN_MILLIS) {
+                    context.clusterClock.addSample(ack.clusterTimeMillis(), context.getMonotonicMillis());
+                }
                 session.stream.onAck(ack.sequence());
                 followLeader(senderNodeId, ack.term());
                 session.admission.retryParkedCalls();

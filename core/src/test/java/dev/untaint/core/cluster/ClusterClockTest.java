@@ -1,0 +1,44 @@
+package dev.untaint.core.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.ControlMessage;
+import org.junit.jupiter.api.Test;
+
+class ClusterClockTest implements Clock {
+    private static final long NOW_MILLIS = 1_000_000;
+
+    /** A node outside the metadata group uses only the clock of its environment. */
+    private final ClusterClock clock =
+            new ClusterClock(NodeIds.ofLogNode(1, 0), () -> 2, new Environment(this, null, null, null));
+
+    @Test
+    void givesNoTimeFromOneClock() {
+        assertThat(clock.getReliableMillis()).isEqualTo(ClusterClock.UNKNOWN_MILLIS);
+        addSample(0, 2 * NOW_MILLIS);
+        assertThat(clock.getReliableMillis()).isEqualTo(ClusterClock.UNKNOWN_MILLIS);
+        addSample(1, NOW_MILLIS);
+        assertThat(clock.getReliableMillis()).isEqualTo(NOW_MILLIS);
+        addSample(2, NOW_MILLIS + 1);
+        assertThat(clock.getReliableMillis()).isEqualTo(NOW_MILLIS + 1);
+    }
+
+    private void addSample(int replica, long wallMillis) {
+        clock.onSample(NodeIds.ofLogNode(NodeIds.METADATA_GROUP, replica), new ControlMessage.TimeSample(wallMillis));
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return 0;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return NOW_MILLIS;
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+        throw new UnsupportedOperationException();
+    }
+}
