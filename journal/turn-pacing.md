@@ -21,14 +21,27 @@ where a request is nine sequential calls, on a machine that other jobs were usin
 | 250 µs, while busy | 73 | 64 µs | 6.7 / 14.5 ms |
 
 We expected a gain at any load. On the oversubscribed machine there was none in CPU, probably because waiting for a core
-already batches. The load also rose during the first series, so a part of its gain may have that cause. The gain on
-Tamberlo, on a quiet machine, has not been measured.
+already batches. The load also rose during the first series, so a part of its gain may have that cause.
+
+## On Tamberlo
+
+We first chose a fixed 250 µs. On Tamberlo it gained nothing that we could measure: turns were already further apart than that, because a
+loop waits for a core. These are unverified windows of 5 s on one running cluster of `full.yaml`, at 30,000 requests/s on an idle 32-core
+machine. Latency also drifted down as the JVMs warmed up.
+
+| interval | shards' CPU per call | query p50 / p99 | command p50 / p99 |
+|---|---|---|---|
+| none | 66.5 µs | 26 / 85 ms | 95 / 217 ms |
+| 1,200 µs | 56.9 µs | 10 / 31 ms | 48 / 94 ms |
+| 2,000 µs | 52.7 µs | 13 / 39 ms | 55 / 115 ms |
+| 3,500 µs | 47.1 µs | 18 / 47 ms | 57 / 136 ms |
+| 8 x (overrun - 120 µs), at most 2,000 µs; two windows | 59.5, 60.6 µs | 17 / 68, 10 / 35 ms | 75 / 172, 45 / 91 ms |
+| **16 x (overrun - 100 µs), at most 2,000 µs** | 58.9 µs | 14 / 52 ms | 58 / 136 ms |
 
 ## Decision
 
-Shards use 250 µs, which had most of the gain for about 0.26 ms per sequential call. `TurnPacer` applies it only above
-one event per interval, so a lightly loaded shard adds no latency. Log nodes are not paced, because each link of a taint
-chain that crosses groups would pay the delay.
+On a machine that is short of CPU, a long interval lowers CPU and latency together. On an idle one it only adds latency. So `TurnPacer`
+derives the interval from how far its sleeps overrun, which is the wait for a core. At 10,000 requests/s that saves 19% of the shards' CPU,
+and raises the query p50 from 2.9 to 5.7 ms. Log nodes are not paced, because each link of a taint chain that crosses groups would pay the delay.
 
-`-Duntaint.turnIntervalMicros=0` turns it off, for shards that have a core to themselves. 500 suits a machine that is
-short of CPU.
+`-Duntaint.maxTurnIntervalMicros=0` turns it off.

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written; each entry counts
  *     4 KiB more than its size
  * @param minEntryInterval the time to wait after an entry that is less than half full; an entry has a fixed CPU cost,
- *     so 3 ms saves up to a quarter of a log node's CPU. Nodes use zero, because each sequential write would pay the
- *     delay; set it where log nodes are short of CPU (journal/always-on-cost.md)
+ *     so a few milliseconds may save a log node a tenth of its CPU. Nodes use zero, because each sequential write
+ *     would pay the delay; set it where log nodes are short of CPU (journal/always-on-cost.md)
  * @param tls null for plain TCP
  */
 public record ReplicaOptions(
