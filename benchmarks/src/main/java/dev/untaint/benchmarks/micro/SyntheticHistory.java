@@ -178,15 +178,17 @@ final class SyntheticHistory {
     private void addStep(RequestInfo request, int service, String keyPrefix, long keyNumber, List<Op> ops) {
         int shardId = service * SHARDS_PER_SERVICE + (int) (keyNumber % SHARDS_PER_SERVICE);
         if (topology.getShard(shardId).group() == group) {
+            // The admin API lists a request by its root call, which is the step that has an input.
+            boolean root = service == RATE_SERVICE;
             buffers[shardId].writeBytes(StreamRecord.CODEC.encode(new StreamRecord.Step(
                     request,
-                    "0." + service,
+                    root ? "" : "0." + service,
                     keyPrefix + keyNumber,
                     "settle",
                     Ids.getTimeMillis(request.id()),
                     0,
                     ops,
-                    null,
+                    root ? new byte[0] : null,
                     0,
                     null)));
             bufferedCounts[shardId]++;
