@@ -31,7 +31,7 @@ traffic:
     set_payout_rate: 0.09
     set_setting: 0.01
 history:
-  commands: 10000
+  commands: 6000
   concurrency: 200
 attack:
   payout_rates: 45
