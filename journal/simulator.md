@@ -69,3 +69,4 @@ the four safeguards with a zero, so run a long range before a release.
 Seeds 1,000,000 to 1,200,003 on commit `0fa9909` had one failure, seed 1160747: a delayed child request never fell due. A log node had
 just restarted with its clock 32 minutes ahead, had heard only that clock, and gave it to a shard. The shard's ids stayed 32 minutes in
 the future, where a selector that ends now would also have missed them. A node now gives out no time until it has heard two clocks.
+On commit `f66a1bc`, which has that fix, the same 200,004 seeds passed.
