@@ -10,9 +10,13 @@ import dev.untaint.benchmarks.workload.Phase;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +24,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Sends one slice of a benchmark's load for {@link RemoteGenerators}, which must present the cluster's admin token. It
+ * Sends one slice of a benchmark's load for {@link RemoteGenerators}, which must know the cluster's admin token. It
  * serves one benchmark run. All state belongs to the HTTP server's single thread, and every call may be repeated.
  */
 public final class GeneratorServer implements AutoCloseable {
@@ -29,6 +33,7 @@ public final class GeneratorServer implements AutoCloseable {
     static final String CLOCK_PATH = "/clock";
     static final String SAMPLES_PATH = "/samples";
 
+    private static final String MAC_ALGORITHM = "HmacSHA256";
     private static final Logger LOG = LoggerFactory.getLogger(GeneratorServer.class);
     private static final JsonMapper REQUEST_MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -49,7 +54,7 @@ public final class GeneratorServer implements AutoCloseable {
             InetSocketAddress address, String adminToken, BiFunction<Profile, Slice, LoadGenerator> createGenerator)
             throws IOException {
         this.createGenerator = createGenerator;
-        authorization = ("Bearer " + adminToken).getBytes(UTF_8);
+        authorization = ("Bearer " + deriveToken(adminToken)).getBytes(UTF_8);
         server = HttpServer.create(address, 0);
         addRoute(START_PATH, exchange -> {
             startPhase(REQUEST_MAPPER.readValue(exchange.getRequestBody(), Start.class));
@@ -66,6 +71,17 @@ public final class GeneratorServer implements AutoCloseable {
             samples.writeTo(exchange.getResponseBody());
         });
         server.start();
+    }
+
+    /** Returns the generators' own token. It travels over plain HTTP, so it must not grant access to the cluster. */
+    static String deriveToken(String adminToken) {
+        try {
+            Mac mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(new SecretKeySpec(adminToken.getBytes(UTF_8), MAC_ALGORITHM));
+            return HexFormat.of().formatHex(mac.doFinal("load generator".getBytes(UTF_8)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks " + MAC_ALGORITHM, e);
+        }
     }
 
     public InetSocketAddress getAddress() {

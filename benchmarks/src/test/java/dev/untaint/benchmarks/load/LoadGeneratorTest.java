@@ -12,6 +12,7 @@ import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.RequestKind;
 import dev.untaint.benchmarks.workload.Workload;
+import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -22,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +126,16 @@ class LoadGeneratorTest {
                     .isInstanceOf(ApiException.class)
                     .hasMessageContaining("401");
             assertThat(receivedCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void generatorServerRefusesTheAdminTokenItself() throws IOException {
+        try (GeneratorServer agent = createGeneratorServer();
+                var client = new AdminClient(List.of(getUrl(agent)), TOKEN, Duration.ofSeconds(5))) {
+            assertThatThrownBy(() -> client.get(GeneratorServer.CLOCK_PATH))
+                    .isInstanceOf(ApiException.class)
+                    .hasMessageContaining("401");
         }
     }
 
