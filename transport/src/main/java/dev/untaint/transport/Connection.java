@@ -1,6 +1,9 @@
 package dev.untaint.transport;
 
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.Message;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -23,6 +26,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    /** Only a connection that has carried this many call messages gets a ring, so a quiet one takes no shared memory. */
+    private static final int CALL_MESSAGES_BEFORE_RING = 32;
 
     private final Transport transport;
     private final Channel channel;
@@ -33,6 +38,9 @@ final class Connection extends ByteToMessageDecoder {
     private boolean pingSent;
     private int silentMillis;
     private int idleMillis;
+    private long callMessageCount;
+    private InboundRings.@Nullable Ring inboundRing;
+    private @Nullable OutboundRing outboundRing;
 
     /** Creates a connection; {@code peer} is null for an inbound one until its handshake has arrived. */
     Connection(Transport transport, Channel channel, @Nullable Peer peer) {
@@ -75,6 +83,28 @@ final class Connection extends ByteToMessageDecoder {
         channel.writeAndFlush(frames, channel.voidPromise());
     }
 
+    /** Writes a message to the peer's ring, and returns false if it must take the socket instead. */
+    boolean tryWriteToRing(byte[] message, int length) {
+        if (!isOpen() || outboundRing == null || !outboundRing.tryWrite(message, length)) {
+            return false;
+        }
+        idleMillis = 0;
+        awaitingBytes = true;
+        return true;
+    }
+
+    /** A peer that has a goodbye or unread bytes on the way needs no wake-up. */
+    void flushRing() {
+        if (outboundRing != null && outboundRing.signalReader() && isOpen() && channel.isWritable()) {
+            writeControlFrame(FrameType.WAKE_UP);
+        }
+    }
+
+    void onRingMessage(byte[] message) {
+        resetSilence();
+        var _ = deliverMessage(message);
+    }
+
     /** Starts a close that loses no message. */
     void drain() {
         if (state == State.OPEN) {
@@ -87,6 +117,7 @@ final class Connection extends ByteToMessageDecoder {
     /** Closes at once, without telling the peer object. */
     void discard() {
         state = State.CLOSED;
+        closeRings();
         // From the first context, a close skips the TLS handler, which would wait to flush and send an alert.
         ChannelHandlerContext first = channel.pipeline().firstContext();
         (first == null ? channel : first).close();
@@ -112,6 +143,13 @@ final class Connection extends ByteToMessageDecoder {
         if (previous != State.CLOSED && peer != null) {
             peer.onConnectionLost(reason);
         }
+    }
+
+    void fail(Throwable cause) {
+        if (!(cause instanceof IOException) && state != State.CLOSED) {
+            LOG.warn("Closing the connection to {}: {}", channel.remoteAddress(), cause.toString());
+        }
+        fail(cause.toString());
     }
 
     @Override
@@ -141,15 +179,14 @@ final class Connection extends ByteToMessageDecoder {
     @Override
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
+        readRing();
         fail("closed by the peer");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException) && state != State.CLOSED) {
-            LOG.warn("Closing the connection to {}: {}", channel.remoteAddress(), cause.toString());
-        }
-        fail(cause.toString());
+        readRing();
+        fail(cause);
     }
 
     private void handleFrame(FrameType type, ByteBuf payload) {
@@ -159,18 +196,23 @@ final class Connection extends ByteToMessageDecoder {
         switch (type) {
             case HANDSHAKE -> handleHandshake(Handshake.decode(payload));
             case MESSAGE -> {
-                idleMillis = 0;
-                transport.deliver(Objects.requireNonNull(peer).getNodeId(), payload);
+                if (deliverMessage(ByteBufUtil.getBytes(payload)) instanceof CallMessage
+                        && ++callMessageCount == CALL_MESSAGES_BEFORE_RING) {
+                    offerRing();
+                }
             }
+            case RING_OFFER -> acceptRing(RingOffer.decode(payload));
             case PING -> {
                 if (isOpen() && channel.isWritable()) {
                     writeControlFrame(FrameType.PONG);
                 }
             }
-            case PONG -> {}
+            case PONG, WAKE_UP -> {}
             case GOODBYE -> {
+                readRing();
                 drain();
                 state = State.CLOSED;
+                closeRings();
                 channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
                 Objects.requireNonNull(peer).onConnectionDrained();
             }
@@ -186,6 +228,45 @@ final class Connection extends ByteToMessageDecoder {
         } else {
             throw new ProtocolViolationException(
                     "node " + sender.getNodeId() + " answered at the address of node " + peer.getNodeId());
+        }
+    }
+
+    private Message deliverMessage(byte[] message) {
+        idleMillis = 0;
+        return transport.deliver(Objects.requireNonNull(peer).getNodeId(), message);
+    }
+
+    private void offerRing() {
+        if (isOpen() && transport.canShareMemory(channel)) {
+            inboundRing = transport.getInboundRings().createRing(this);
+            if (inboundRing != null) {
+                channel.writeAndFlush(inboundRing.getOffer().toFrame(), channel.voidPromise());
+            }
+        }
+    }
+
+    private void acceptRing(RingOffer offer) {
+        if (outboundRing != null || !transport.canShareMemory(channel)) {
+            throw new ProtocolViolationException("a ring offer on a connection that has a ring or cannot have one");
+        }
+        outboundRing = OutboundRing.open(
+                transport.getSharedFiles(Objects.requireNonNull(peer).getNodeId()), offer);
+    }
+
+    private void readRing() {
+        if (inboundRing != null) {
+            inboundRing.readMessages();
+        }
+    }
+
+    private void closeRings() {
+        if (inboundRing != null) {
+            inboundRing.close();
+            inboundRing = null;
+        }
+        if (outboundRing != null) {
+            outboundRing.close();
+            outboundRing = null;
         }
     }
 

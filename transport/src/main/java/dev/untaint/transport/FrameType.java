@@ -17,7 +17,11 @@ enum FrameType {
     PING,
     PONG,
     /** The sender's last frame. The receiver answers with its own, and both close. */
-    GOODBYE;
+    GOODBYE,
+    /** See {@link RingOffer}. */
+    RING_OFFER,
+    /** Ends the receiver's wait for I/O, because a {@link MessageRing} has messages for it. */
+    WAKE_UP;
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     private static final List<FrameType> ALL = List.of(values());

@@ -30,6 +30,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,7 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
 
     private final EventLoopGroup group;
     private final SingleThreadEventLoop loop;
+    private volatile @Nullable PolledInput polledInput;
 
     /** Creates a loop whose thread is named after {@code nodeName}. */
     public NodeEventLoop(String nodeName) {
@@ -57,7 +59,8 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
         group = new MultiThreadIoEventLoopGroup(
                 1,
                 threads,
-                executor -> new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pacer));
+                executor ->
+                        new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pacer, () -> polledInput));
         loop = (SingleThreadEventLoop) group.next();
     }
 
@@ -121,6 +124,10 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
             throw new UncheckedIOException(message, new IOException(bind.cause()));
         }
         return bind.channel();
+    }
+
+    void setPolledInput(PolledInput input) {
+        polledInput = input;
     }
 
     ChannelFuture connect(SocketAddress address, Consumer<Channel> initializer) {

@@ -5,13 +5,34 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Applies a {@link TurnPacer} to Netty's polling. Only {@link #wakeup} is called off the event loop. */
+/** Adds a {@link TurnPacer} and a {@link PolledInput} to Netty's polling. Only {@link #wakeup} is called off the event loop. */
 final class PacedIoHandler implements IoHandler {
+    private static final IoHandlerContext NON_BLOCKING = new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+            return false;
+        }
+
+        @Override
+        public long delayNanos(long currentTimeNanos) {
+            return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return -1;
+        }
+    };
+
     private final IoHandler delegate;
+    private final Supplier<@Nullable PolledInput> polledInput;
     private final TurnPacer pacer;
 
-    PacedIoHandler(IoHandler delegate, TurnPacer pacer) {
+    PacedIoHandler(IoHandler delegate, TurnPacer pacer, Supplier<@Nullable PolledInput> polledInput) {
+        this.polledInput = polledInput;
         this.delegate = delegate;
         this.pacer = pacer;
     }
@@ -24,9 +45,20 @@ final class PacedIoHandler implements IoHandler {
             LockSupport.parkNanos(delayNanos);
             pacer.recordSleep(System.nanoTime() - nowNanos - delayNanos);
         }
-        int eventCount = delegate.run(context);
+        PolledInput input = polledInput.get();
+        int eventCount = input == null ? delegate.run(context) : pollAll(input, context);
         pacer.recordTurn(System.nanoTime(), eventCount);
         return eventCount;
+    }
+
+    private int pollAll(PolledInput input, IoHandlerContext context) {
+        int readyCount = input.poll();
+        if (readyCount > 0 || !context.canBlock()) {
+            return readyCount + delegate.run(NON_BLOCKING);
+        }
+        int socketCount = delegate.run(input.prepareToBlock() ? context : NON_BLOCKING);
+        // A wake-up and the input that it announces are one event.
+        return Math.max(socketCount, input.poll());
     }
 
     @Override

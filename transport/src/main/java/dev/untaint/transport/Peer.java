@@ -57,8 +57,20 @@ final class Peer {
         return true;
     }
 
+    /** Writes a message to shared memory, where it may overtake others. Returns false if it must be enqueued. */
+    boolean tryWriteToRing(byte[] payload, int length) {
+        boolean written = connection != null && connection.tryWriteToRing(payload, length);
+        if (written) {
+            requestFlush();
+        }
+        return written;
+    }
+
     void flush() {
         flushRequested = false;
+        if (connection != null) {
+            connection.flushRing();
+        }
         ByteBuf buffer = frames;
         if (buffer == null) {
             return;

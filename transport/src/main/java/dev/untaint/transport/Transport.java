@@ -5,11 +5,11 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.channel.unix.DomainSocketChannel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.net.SocketAddress;
@@ -52,6 +52,7 @@ public final class Transport implements Network, AutoCloseable {
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Peer> unflushedPeers = new ArrayDeque<>();
     private final Runnable flushTask = this::flush;
+    private final InboundRings inboundRings;
     private ByteWriter encoder = new ByteWriter();
     private long handshakeCount;
     private @Nullable TransportSecurity security;
@@ -67,6 +68,7 @@ public final class Transport implements Network, AutoCloseable {
         this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
+        inboundRings = new InboundRings(getSharedFiles(nodeId));
     }
 
     /**
@@ -80,6 +82,7 @@ public final class Transport implements Network, AutoCloseable {
         List<Channel> servers = new ArrayList<>();
         servers.add(loop.listen(cluster.getAddress(nodeId), this::accept));
         if (cluster.settings().unixSocketsEnabled()) {
+            loop.setPolledInput(inboundRings);
             servers.add(loop.listen(getUnixAddress(cluster, nodeId), this::accept));
         }
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
@@ -105,8 +108,12 @@ public final class Transport implements Network, AutoCloseable {
                     message.getClass().getSimpleName(),
                     payload.size(),
                     options.maxMessageBytes());
-        } else if (getPeer(receiverNodeId).enqueue(payload.getArray(), payload.size())) {
-            return;
+        } else {
+            Peer peer = getPeer(receiverNodeId);
+            if ((message instanceof CallMessage && peer.tryWriteToRing(payload.getArray(), payload.size()))
+                    || peer.enqueue(payload.getArray(), payload.size())) {
+                return;
+            }
         }
         loop.execute(() -> reportLoss(receiverNodeId));
     }
@@ -124,6 +131,7 @@ public final class Transport implements Network, AutoCloseable {
             stopped.ticker().cancel(false);
             List.copyOf(connections).forEach(Connection::discard);
             peers.values().forEach(Peer::releaseFrames);
+            inboundRings.close();
         });
         stopped.servers().forEach(server -> server.close().syncUninterruptibly());
     }
@@ -142,6 +150,19 @@ public final class Transport implements Network, AutoCloseable {
 
     int getConnectionCount() {
         return connections.size();
+    }
+
+    InboundRings getInboundRings() {
+        return inboundRings;
+    }
+
+    SharedFiles getSharedFiles(int ownerNodeId) {
+        return new SharedFiles(getHostWideName(clusterFile.get(), ownerNodeId));
+    }
+
+    /** With TLS, nodes do not trust each other, so none may write to another's memory. */
+    boolean canShareMemory(Channel channel) {
+        return security == null && channel instanceof DomainSocketChannel;
     }
 
     Handshake createHandshake(int receiverNodeId) {
@@ -195,9 +216,12 @@ public final class Transport implements Network, AutoCloseable {
         unflushedPeers.add(peer);
     }
 
-    void deliver(int senderNodeId, ByteBuf payload) {
+    /** Returns the message that it has decoded and delivered. */
+    Message deliver(int senderNodeId, byte[] payload) {
         int maxElementCount = NodeIds.isLogNode(senderNodeId) ? Integer.MAX_VALUE : Message.MAX_ELEMENTS_FROM_SHARD;
-        deliver(senderNodeId, Message.CODEC.decode(ByteBufUtil.getBytes(payload), maxElementCount));
+        Message message = Message.CODEC.decode(payload, maxElementCount);
+        deliver(senderNodeId, message);
+        return message;
     }
 
     void reportLoss(int peerNodeId) {
@@ -228,10 +252,14 @@ public final class Transport implements Network, AutoCloseable {
                 : cluster.getAddress(peerNodeId);
     }
 
-    /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */
+    /** The name is in the abstract namespace, so it leaves no file behind. */
     private static DomainSocketAddress getUnixAddress(ClusterFile cluster, int nodeId) {
-        return new DomainSocketAddress("\0untaint-"
-                + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-" + nodeId);
+        return new DomainSocketAddress("\0" + getHostWideName(cluster, nodeId));
+    }
+
+    /** The cluster id is hashed, since it may be of any length. */
+    private static String getHostWideName(ClusterFile cluster, int nodeId) {
+        return "untaint-" + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-" + nodeId;
     }
 
     private ByteWriter encode(Message message) {

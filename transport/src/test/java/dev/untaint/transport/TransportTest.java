@@ -9,8 +9,10 @@ import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage.Fetch;
+import dev.untaint.core.record.TraceId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,6 +22,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +33,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -197,11 +201,85 @@ class TransportTest {
     }
 
     @Test
+    void deliversEachCallMessageOnceThroughRingAndSocket() {
+        List<TestNode> nodes = startNodesWithRing();
+        TestNode sender = nodes.get(0);
+        TestNode receiver = nodes.get(1);
+
+        SplittableRandom random = new SplittableRandom(1);
+        for (long id = 0; id < 20_000; id++) {
+            sender.sendCall(1, id, random.nextInt(100) == 0 ? 5_000 : random.nextInt(200));
+        }
+
+        await().until(() -> receiver.receivedIds.size() >= 20_000);
+        assertThat(receiver.receivedIds.stream().sorted().toList())
+                .isEqualTo(LongStream.range(0, 20_000).boxed().toList());
+        assertThat(sender.lostPeers).isEmpty();
+    }
+
+    @Test
+    void readsRingBeforeReportingExitOfSenderAndLeavesNoFile() throws IOException {
+        List<TestNode> nodes = startNodesWithRing();
+        TestNode sender = nodes.get(0);
+        TestNode receiver = nodes.get(1);
+        Semaphore resume = new Semaphore(0);
+        receiver.loop.execute(resume::acquireUninterruptibly);
+
+        sender.sendCall(1, 7, 0);
+        startedNodes.remove(sender);
+        sender.close();
+        resume.release();
+
+        await().until(() -> receiver.lostPeers.contains(0));
+        assertThat(receiver.receivedIds).containsExactly(7L);
+        startedNodes.remove(receiver);
+        receiver.close();
+        assertThat(countSharedFiles(receiver)).isZero();
+    }
+
+    @Test
+    void reportsSilentReaderOfRing() {
+        List<TestNode> nodes = startNodesWithRing();
+        Semaphore resume = new Semaphore(0);
+        nodes.get(1).loop.execute(resume::acquireUninterruptibly);
+
+        try {
+            nodes.get(0).sendCall(1, 7, 0);
+            await().until(() -> nodes.get(0).lostPeers.contains(1));
+        } finally {
+            resume.release();
+        }
+    }
+
+    @Test
     void namesPortThatIsInUse() {
         startNode(0, TransportOptions.SHARD);
         try (NodeEventLoop loop = new NodeEventLoop("second")) {
             assertThatThrownBy(() -> loop.listen(cluster.getAddress(0), channel -> {}))
                     .hasMessageStartingWith("cannot listen on 127.0.0.1:" + ports[0]);
+        }
+    }
+
+    /** Returns nodes 0 and 1, once node 0 has mapped a ring of node 1 and so deleted the ring's file. */
+    private List<TestNode> startNodesWithRing() {
+        Settings settings = Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true));
+        cluster = createCluster("cluster-" + ports[0], ports, settings);
+        TestNode sender = startNode(0, TransportOptions.SHARD);
+        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        for (long id = 0; id < 100; id++) {
+            sender.sendCall(1, id, 0);
+        }
+        await().until(() -> receiver.receivedIds.size() == 100 && countSharedFiles(receiver) == 1);
+        receiver.receivedIds.clear();
+        return List.of(sender, receiver);
+    }
+
+    private static long countSharedFiles(TestNode node) throws IOException {
+        String prefix =
+                node.transport.getSharedFiles(node.transport.getNodeId()).nodeName() + "-";
+        try (Stream<Path> paths = Files.list(SharedFiles.DIRECTORY)) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(prefix))
+                    .count();
         }
     }
 
@@ -282,6 +360,11 @@ class TransportTest {
             loop.execute(() -> transport.send(nodeId, new Fetch(id, 0, new byte[paddingBytes])));
         }
 
+        void sendCall(int nodeId, long id, int paddingBytes) {
+            var call = new CallMessage.Forward(id, "key", "handler", "", TraceId.NONE, new byte[paddingBytes]);
+            loop.execute(() -> transport.send(nodeId, call));
+        }
+
         int getConnectionCount() {
             return loop.call(transport::getConnectionCount);
         }
@@ -295,6 +378,8 @@ class TransportTest {
         public void onMessage(int senderNodeId, Message message) {
             if (message instanceof Fetch fetch) {
                 receivedIds.add(fetch.fetchId());
+            } else if (message instanceof CallMessage.Forward call) {
+                receivedIds.add(call.callId());
             }
         }
 

@@ -1,0 +1,151 @@
+package dev.untaint.transport;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The rings in shared memory from which a shard reads call messages, so that neither it nor a sender on the same host
+ * makes a system call: see journal/shared-memory.md. Confined to the event loop.
+ *
+ * <p>A ring belongs to one connection, which still detects failures, wakes a blocked reader, and carries the messages
+ * that do not fit. Connections beyond {@link ReadyFlags#RING_COUNT} get no ring.
+ */
+final class InboundRings implements PolledInput {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundRings.class);
+
+    private final SharedFiles files;
+    private final long flagsFileId = ThreadLocalRandom.current().nextLong();
+    private final @Nullable Ring[] rings = new Ring[ReadyFlags.RING_COUNT];
+    private @Nullable Arena flagsArena;
+    /** Created with the first ring. */
+    private @Nullable ReadyFlags flags;
+
+    private boolean wakeUpRequested;
+    private boolean failureLogged;
+
+    InboundRings(SharedFiles files) {
+        this.files = files;
+    }
+
+    /** Returns a new ring for {@code connection}, or null if there is no free index or no memory. */
+    @Nullable Ring createRing(Connection connection) {
+        int ringIndex = Arrays.asList(rings).indexOf(null);
+        if (ringIndex < 0) {
+            return null;
+        }
+        Arena arena = Arena.ofConfined();
+        try {
+            createFlags();
+            var offer = new RingOffer(flagsFileId, ThreadLocalRandom.current().nextLong(), ringIndex);
+            rings[ringIndex] = new Ring(connection, offer, arena);
+            return rings[ringIndex];
+        } catch (IOException e) {
+            arena.close();
+            if (!failureLogged) {
+                failureLogged = true;
+                LOG.warn(
+                        "Calls stay on sockets, because a file in {} cannot be created: {}",
+                        SharedFiles.DIRECTORY,
+                        e.toString());
+            }
+            return null;
+        }
+    }
+
+    @Override
+    public int poll() {
+        ReadyFlags current = flags;
+        if (current == null) {
+            return 0;
+        }
+        if (wakeUpRequested) {
+            wakeUpRequested = false;
+            current.cancelWakeUp();
+        }
+        int readyCount = 0;
+        for (int wordIndex = 0; wordIndex < ReadyFlags.WORD_COUNT; wordIndex++) {
+            for (long bits = current.takeWord(wordIndex); bits != 0; bits &= bits - 1) {
+                Ring ring = rings[wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+                if (ring != null) {
+                    ring.readMessages();
+                    readyCount++;
+                }
+            }
+        }
+        return readyCount;
+    }
+
+    @Override
+    public boolean prepareToBlock() {
+        wakeUpRequested = true;
+        return flags == null || flags.prepareToBlock();
+    }
+
+    /** Call it after every ring is closed. */
+    void close() {
+        flags = null;
+        if (flagsArena != null) {
+            flagsArena.close();
+            flagsArena = null;
+            files.delete(flagsFileId);
+        }
+    }
+
+    private void createFlags() throws IOException {
+        if (flagsArena == null) {
+            flagsArena = Arena.ofConfined();
+        }
+        if (flags == null) {
+            files.deleteAll();
+            flags = new ReadyFlags(files.create(flagsFileId, ReadyFlags.SEGMENT_BYTES, flagsArena));
+        }
+    }
+
+    /** The reading end of one connection's ring. */
+    final class Ring {
+        private final Connection connection;
+        private final RingOffer offer;
+        private final Arena arena;
+        private final MessageRing messages;
+        private boolean closed;
+
+        private Ring(Connection connection, RingOffer offer, Arena arena) throws IOException {
+            this.connection = connection;
+            this.offer = offer;
+            this.arena = arena;
+            messages = new MessageRing(files.create(offer.ringFileId(), MessageRing.SEGMENT_BYTES, arena));
+        }
+
+        RingOffer getOffer() {
+            return offer;
+        }
+
+        /** Delivers at least the messages so far. The bound keeps a fast writer from starving the loop. */
+        void readMessages() {
+            long endPosition = messages.getPosition() + MessageRing.CAPACITY_BYTES;
+            try {
+                while (!closed && messages.getPosition() < endPosition) {
+                    byte[] message = messages.read();
+                    if (message == null) {
+                        return;
+                    }
+                    connection.onRingMessage(message);
+                }
+            } catch (RuntimeException e) {
+                connection.fail(e);
+            }
+        }
+
+        void close() {
+            closed = true;
+            rings[offer.ringIndex()] = null;
+            arena.close();
+            files.delete(offer.ringFileId());
+        }
+    }
+}
