@@ -17,7 +17,7 @@ public final class JsonCodec {
     private static final byte[] NULL = "null".getBytes(StandardCharsets.US_ASCII);
 
     /** Map entries are sorted because the tracer compares stored values as bytes. */
-    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+    static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .recyclerPool(JsonRecyclerPools.newBoundedPool(16))
                     .disable(JsonFactory.Feature.CHARSET_DETECTION)
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -33,22 +33,38 @@ public final class JsonCodec {
         }
     };
 
+    private static final ClassValue<@Nullable PlainType> PLAIN_TYPES = new ClassValue<>() {
+        @Override
+        protected @Nullable PlainType computeValue(Class<?> type) {
+            return PlainType.find(type);
+        }
+    };
+
     private JsonCodec() {}
 
     public static byte[] encode(@Nullable Object value) {
-        return value == null ? NULL : MAPPER.writeValueAsBytes(value);
+        if (value == null) {
+            return NULL;
+        }
+        PlainType plainType = PLAIN_TYPES.get(value.getClass());
+        byte[] json = plainType == null ? null : PlainJson.encode(plainType, value);
+        return json == null ? MAPPER.writeValueAsBytes(value) : json;
     }
 
     /** For {@code Void}, any well-formed JSON, or none, gives null. */
+    @SuppressWarnings("unchecked")
     public static <T> @Nullable T decode(byte[] json, Class<T> type) {
         if (type == Void.class && (json.length == 0 || Arrays.equals(json, NULL))) {
             return null;
         }
-        return READERS.get(type).readValue(json);
+        PlainType plainType = PLAIN_TYPES.get(type);
+        Object value = plainType == null ? null : PlainJson.decode(plainType, json);
+        return value == null ? READERS.get(type).readValue(json) : (T) value;
     }
 
     /** Builds the deserializer for {@code type}, so that the first call does not pay for it. */
     static void prepare(Class<?> type) {
+        PLAIN_TYPES.get(type);
         READERS.get(type);
     }
 }
