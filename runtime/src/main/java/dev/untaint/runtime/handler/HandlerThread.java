@@ -4,6 +4,7 @@ import dev.untaint.core.shard.Execution;
 import dev.untaint.core.shard.StepContext;
 import dev.untaint.core.shard.StepResult;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +12,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call's virtual thread, which turns the shard's steps into straight-line code.
  *
- * <p>The event loop hands over a step and wakes the thread. The thread uses the step alone, posts its end to the loop,
- * and parks until the next. {@link #resume} and {@link #abort} belong to the loop, the rest to the handler.
+ * <p>The event loop hands over a step and wakes the thread. The thread uses the step alone, and parks until the next.
+ * If the step has ended when the wake-up returns, {@link #resume} ends it at once, while its data is in the CPU's cache.
+ * Otherwise the thread posts the end to the loop. {@link #resume} and {@link #abort} belong to the loop, the rest to the handler.
  */
 final class HandlerThread implements Execution {
+    /** Later steps end in a task of their own, so a handler that loops over calls cannot keep the loop from its I/O. */
+    private static final int MAX_INLINE_STEP_COUNT = 16;
+
+    private static final Object RESUMING = new Object();
+
+    /** {@link #RESUMING} while {@link #resume} accepts the step's result, then that result, and otherwise null. */
+    private final AtomicReference<@Nullable Object> inlineResult = new AtomicReference<>();
+
     private final HandlerScheduler scheduler;
     private final Executor loop;
     private final Function<HandlerThread, StepResult> body;
     private @Nullable Thread thread;
+    private int inlineStepCount;
     /** Null between steps. */
     private volatile @Nullable StepContext step;
 
@@ -33,12 +44,19 @@ final class HandlerThread implements Execution {
 
     @Override
     public void resume(StepContext next) {
+        if (inlineStepCount < MAX_INLINE_STEP_COUNT) {
+            inlineStepCount++;
+            inlineResult.setRelease(RESUMING);
+        }
         step = next;
         if (thread == null) {
             thread = scheduler.createThread(() -> endStep(body.apply(this)));
             scheduler.dispatch(thread::start);
         } else {
             unpark();
+        }
+        if (inlineResult.getAndSet(null) instanceof StepResult result) {
+            next.end(result);
         }
     }
 
@@ -80,7 +98,7 @@ final class HandlerThread implements Execution {
     private void endStep(StepResult result) {
         StepContext ended = step;
         step = null;
-        if (ended != null && !aborted) {
+        if (ended != null && !aborted && !inlineResult.compareAndSet(RESUMING, result)) {
             loop.execute(() -> ended.end(result));
         }
     }
