@@ -62,8 +62,8 @@ rest comes after the activation and delays queries too, which no fence holds. A 
 
 ## Leaders
 
-A machine with two leaders cost 2.7 s of tracing (7.9 s against 5.2 s). Leadership is never handed back to the preferred replica, so
-this stays after a failover. A transfer while no repair runs is the missing piece.
+A machine with two leaders cost 2.7 s of tracing (7.9 s against 5.2 s). Leadership was never handed back to the preferred replica, so
+this stayed after a failover. See [leadership transfer](leadership-transfer.md).
 
 ## Pacing
 

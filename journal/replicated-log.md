@@ -61,8 +61,7 @@ therefore takes as much CPU as the disk allows. `minEntryInterval` trades it for
   and pauses of a leader process the next commit came after 0.66-1.27 s, and after more than 1.2 s twice: with all three
   JVMs on 2 cores, and at a load average of about 60. At a load average of about 130, 11 more took 0.7-2.0 s.
 - A follower that waits for fsync sends a progress byte every 100 ms, so a slow disk does not depose the leader.
-- The preferred leader only has a shorter first timeout. Ratis priorities would move leadership back under load, and
-  make an election wait for an absent peer of higher priority.
+- The preferred leader has a shorter first timeout, and gets leadership back by a [transfer](leadership-transfer.md).
 
 ## Ratis 3.3.0 behaviour that the code works around
 

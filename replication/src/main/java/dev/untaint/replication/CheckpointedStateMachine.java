@@ -7,6 +7,12 @@ public interface CheckpointedStateMachine extends ReplicatedStateMachine, AutoCl
     /** Captures the state after the last applied entry, without I/O. At most one checkpoint is in progress. */
     Checkpoint captureCheckpoint();
 
+    /** Returns whether this replica leads, and a change of leader would restart no work. */
+    boolean isLeaderIdle();
+
+    /** Returns whether this replica could serve at once if it were elected. */
+    boolean isReadyToLead();
+
     /** The last call. It follows {@link #onLeadershipLost} on a leader. The working directory is then deleted. */
     @Override
     void close();

@@ -28,7 +28,9 @@ final class PeerConnection implements Closeable {
         REQUEST_VOTE,
         GET_STATUS,
         OFFER_CHECKPOINT,
-        FETCH_CHECKPOINT
+        FETCH_CHECKPOINT,
+        CHECK_READINESS,
+        START_ELECTION
     }
 
     private static final int ACCEPTED = 0;

@@ -35,8 +35,10 @@ final class Proposer {
     private final AtomicLong pendingBytes = new AtomicLong();
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition entryReady = lock.newCondition();
+    private final Condition entriesDrained = lock.newCondition();
     private final EntryEncoder encoder;
     private int inFlightCount;
+    private boolean isPaused;
     private boolean isStopped;
 
     /** Counts the commits of all terms. */
@@ -80,6 +82,25 @@ final class Proposer {
         updateState(() -> isStopped = true);
     }
 
+    /** Submits no entry until {@link #resume}. Returns whether those in flight committed within the timeout. */
+    boolean pause(long timeoutMillis) throws InterruptedException {
+        lock.lock();
+        try {
+            isPaused = true;
+            long remainingNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+            while (inFlightCount > 0 && remainingNanos > 0) {
+                remainingNanos = entriesDrained.awaitNanos(remainingNanos);
+            }
+            return inFlightCount == 0;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    void resume() {
+        updateState(() -> isPaused = false);
+    }
+
     /** Runs until {@link #stop} or a failure. */
     void submitEntries() {
         try {
@@ -109,6 +130,9 @@ final class Proposer {
     }
 
     private boolean isEntryReady() {
+        if (isPaused) {
+            return false;
+        }
         return inFlightCount == 0
                 ? encoder.getQueuedBytes() > 0
                 : inFlightCount < MAX_ENTRIES_IN_FLIGHT && encoder.getQueuedBytes() >= EntryEncoder.MAX_PAYLOAD_BYTES;
@@ -151,6 +175,8 @@ final class Proposer {
             update.run();
             if (isStopped || isEntryReady()) {
                 entryReady.signal();
+            } else if (isPaused && inFlightCount == 0) {
+                entriesDrained.signal();
             }
         } finally {
             lock.unlock();

@@ -14,10 +14,15 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
@@ -144,6 +149,27 @@ final class RatisSession implements Closeable {
         RequestVoteRequestProto request = connection.readMessage(RequestVoteRequestProto.parser());
         context.guard().checkCandidate(request);
         RequestVoteReplyProto reply = server.requestVote(request);
+        connection.beginReply();
+        connection.writeMessage(reply);
+    }
+
+    /** Blocks until {@code replica} leads. Ratis refuses entries meanwhile, so the proposer must be paused. */
+    void transferLeadership(int replica, long timeoutMillis) throws IOException {
+        RaftClientReply reply = server.transferLeadership(new TransferLeadershipRequest(
+                ClientId.randomId(),
+                division.getId(),
+                division.getMemberId().getGroupId(),
+                0,
+                RatisTransport.toPeerId(replica),
+                timeoutMillis));
+        if (!reply.isSuccess()) {
+            throw reply.getException();
+        }
+    }
+
+    void handleStartElection(PeerConnection connection) throws IOException {
+        StartLeaderElectionReplyProto reply =
+                server.startLeaderElection(connection.readMessage(StartLeaderElectionRequestProto.parser()));
         connection.beginReply();
         connection.writeMessage(reply);
     }

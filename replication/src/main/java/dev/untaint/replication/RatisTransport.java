@@ -9,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -23,6 +24,8 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 
 /**
  * Carries the outbound requests of Ratis over a {@link PeerNetwork}. Thread-safe.
@@ -91,12 +94,21 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkCandidate(request);
-        int voter = toReplica(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-        try (PeerConnection connection = network.connect(voter)) {
-            connection.beginRequest(PeerConnection.RequestType.REQUEST_VOTE);
+        return callPeer(
+                request.getServerRequest(),
+                PeerConnection.RequestType.REQUEST_VOTE,
+                request,
+                RequestVoteReplyProto.parser());
+    }
+
+    private <T> T callPeer(
+            RaftRpcRequestProto header, PeerConnection.RequestType type, MessageLite request, Parser<T> replyParser)
+            throws IOException {
+        try (PeerConnection connection = network.connect(toReplica(RaftPeerId.valueOf(header.getReplyId())))) {
+            connection.beginRequest(type);
             connection.writeMessage(request);
             connection.awaitReply();
-            return connection.readMessage(RequestVoteReplyProto.parser());
+            return connection.readMessage(replyParser);
         }
     }
 
@@ -111,8 +123,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     @Override
-    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-        throw new UnsupportedOperationException("leadership is never transferred");
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return callPeer(
+                request.getServerRequest(),
+                PeerConnection.RequestType.START_ELECTION,
+                request,
+                StartLeaderElectionReplyProto.parser());
     }
 
     @Override

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param groupName the group's name within the cluster, also used in thread names and log lines
  * @param replica this replica's index in {@code peers}
  * @param peers the addresses of the three replicas; this replica binds its own and no other
- * @param preferredLeader the replica that starts an election first when the whole group starts
+ * @param preferredLeader the replica that starts an election first when the whole group starts, and to which an
+ *     idle leader returns leadership
  * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written; each entry counts
  *     4 KiB more than its size
  * @param minEntryInterval the time to wait after an entry that is less than half full; an entry has a fixed CPU cost,

@@ -93,6 +93,9 @@ final class ReplicaSupervisor implements RaftReplica {
         ReplicaSupervisor supervisor = new ReplicaSupervisor(context, factory, freeBytes, lock);
         network.startAccepting(supervisor::handleRequest);
         supervisor.thread.start();
+        if (options.replica() != options.preferredLeader()) {
+            options.newThreadBuilder("balancer").start(supervisor::balanceLeadership);
+        }
         return supervisor;
     }
 
@@ -203,6 +206,13 @@ final class ReplicaSupervisor implements RaftReplica {
                 lastFailure = stopReason;
                 sleepUnlessClosed(RETRY_DELAY_MILLIS);
             }
+        }
+    }
+
+    private void balanceLeadership() {
+        LeadershipBalancer balancer = new LeadershipBalancer(options, context.network());
+        while (sleepUnlessClosed(LeadershipBalancer.CHECK_INTERVAL_MILLIS)) {
+            balancer.runCheck(session);
         }
     }
 
@@ -360,6 +370,8 @@ final class ReplicaSupervisor implements RaftReplica {
                 fetcher.handleOffer(connection, context.checkpoints().getLastEntry());
             }
             case FETCH_CHECKPOINT -> transfer.sendCheckpoint(connection, this::reportCorruption);
+            case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection);
+            case START_ELECTION -> requireSession().handleStartElection(connection);
         }
     }
 

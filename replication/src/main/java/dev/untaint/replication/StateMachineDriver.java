@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -35,6 +37,8 @@ final class StateMachineDriver extends BaseStateMachine {
     private static final int MAX_BACKLOG_BYTES = 8 << 20;
     /** Added to each entry's size, so that the byte bounds also bound the entries to replay after a restart. */
     private static final int ENTRY_OVERHEAD_BYTES = 4 << 10;
+
+    private static final long TEST_TIMEOUT_MILLIS = 500;
 
     private final ReplicaContext context;
     private final CheckpointedStateMachine machine;
@@ -69,6 +73,14 @@ final class StateMachineDriver extends BaseStateMachine {
     CompletableFuture<Void> createCheckpoint() {
         return CompletableFuture.completedFuture(this)
                 .thenComposeAsync(StateMachineDriver::requestCheckpoint, context.ownerExecutor());
+    }
+
+    /** Evaluates {@code condition} on the owner thread. Returns false if that thread does not get to it in time. */
+    boolean testMachine(Predicate<CheckpointedStateMachine> condition) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        runOnOwner(() -> result.complete(condition.test(machine)));
+        return result.completeOnTimeout(false, TEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Skips all later entries, and ends the state machine's leadership. */

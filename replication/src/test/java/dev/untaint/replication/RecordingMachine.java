@@ -23,6 +23,8 @@ final class RecordingMachine implements CheckpointedStateMachine {
     private int sealedIdCount;
     private volatile long leaderTerm;
     private volatile boolean shouldFailNextApply;
+    private volatile boolean isLeaderIdle;
+    private volatile boolean isReadyToLead = true;
 
     RecordingMachine(Thread ownerThread, Path workingDirectory, @Nullable Path checkpointDirectory) throws IOException {
         this.ownerThread = ownerThread;
@@ -57,6 +59,24 @@ final class RecordingMachine implements CheckpointedStateMachine {
 
     void failNextApply() {
         shouldFailNextApply = true;
+    }
+
+    void setLeaderIdle(boolean isLeaderIdle) {
+        this.isLeaderIdle = isLeaderIdle;
+    }
+
+    void setReadyToLead(boolean isReadyToLead) {
+        this.isReadyToLead = isReadyToLead;
+    }
+
+    @Override
+    public boolean isLeaderIdle() {
+        return isLeaderIdle;
+    }
+
+    @Override
+    public boolean isReadyToLead() {
+        return isReadyToLead;
     }
 
     @Override

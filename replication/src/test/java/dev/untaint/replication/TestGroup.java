@@ -24,6 +24,7 @@ final class TestGroup implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final long SMALL_THRESHOLD_BYTES = 16 << 10;
     static final int COMMAND_BYTES = 4 << 10;
+    static final int PREFERRED_LEADER = 1;
 
     private final List<TestReplica> replicas = new ArrayList<>();
     private final Map<List<TestReplica>, TcpProxy> proxies = new HashMap<>();
@@ -73,7 +74,7 @@ final class TestGroup implements AutoCloseable {
                 "group",
                 replica.getIndex(),
                 getPeers(replica),
-                1,
+                PREFERRED_LEADER,
                 checkpointThresholdBytes,
                 minEntryInterval,
                 null));

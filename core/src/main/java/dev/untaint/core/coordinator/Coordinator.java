@@ -68,6 +68,11 @@ public final class Coordinator implements ReplicatedStateMachine {
         return leader != null;
     }
 
+    /** Returns whether this replica leads, and no run, repair, resubmission or layout transfer is in progress. */
+    public boolean isLeaderIdle() {
+        return leader != null && leader.isIdle();
+    }
+
     /** Proposes an administrator's command, and calls back with its outcome. */
     public void submit(MetadataCommand command, Consumer<CommandResult> callback) {
         if (leader == null) {

@@ -84,6 +84,15 @@ final class CoordinatorLeader {
         return run != null && run.getCompleteCounts() != null;
     }
 
+    boolean isIdle() {
+        return callbacks.isEmpty()
+                && state.findCurrent() == null
+                && scheduler.getRuns().isEmpty()
+                && policy.streamRuns().findAny().isEmpty()
+                && state.getPolicies().findRunning() == null
+                && state.getLayout().getState().transfer() == null;
+    }
+
     PolicyControl getPolicyControl() {
         return policy;
     }

@@ -84,6 +84,17 @@ final class GroupLeader {
         return participant.getRuns();
     }
 
+    /** Without a recent directive the leader cannot know whether a repair waits for it, so it is not idle. */
+    boolean isIdle() {
+        return isCoordinatorLive()
+                && participant.isIdle()
+                && term.state.getPolicy().resubmission() == null;
+    }
+
+    private boolean isCoordinatorLive() {
+        return coordinatorNodeId >= 0 && term.node.getMonotonicMillis() - directiveMillis < COORDINATOR_TIMEOUT_MILLIS;
+    }
+
     void confirmLeadership(Consumer<Boolean> callback) {
         barriers.add(callback);
         term.propose(new GroupCommand.Barrier(), () -> barriers.removeFirst().accept(true));
@@ -192,7 +203,7 @@ final class GroupLeader {
         }
         reportedState = decisiveState;
         reportMillis = now;
-        if (coordinatorNodeId >= 0 && now - directiveMillis < COORDINATOR_TIMEOUT_MILLIS) {
+        if (isCoordinatorLive()) {
             term.node.send(coordinatorNodeId, report);
         } else {
             term.node.sendToReplicas(NodeIds.METADATA_GROUP, report);

@@ -85,6 +85,11 @@ public final class LogGroup implements ReplicatedStateMachine {
         return leader != null;
     }
 
+    /** Returns whether this replica leads, and no run, repair, resubmission or layout transfer is in progress. */
+    public boolean isLeaderIdle() {
+        return leader != null && leader.isIdle();
+    }
+
     /** Calls back with true once this replica is known to hold everything that was acknowledged before the call. */
     public void confirmLeadership(Consumer<Boolean> callback) {
         if (leader == null) {

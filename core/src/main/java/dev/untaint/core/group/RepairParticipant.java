@@ -48,6 +48,11 @@ final class RepairParticipant {
         return active;
     }
 
+    /** Returns whether the coordinator directs no run, commit or layout transfer, and none is left to finish. */
+    boolean isIdle() {
+        return !active && directive.runs().isEmpty() && directive.layout().transfer() == null;
+    }
+
     @Nullable TraceRun findRun(Stamp runId) {
         return runs.get(runId);
     }

@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
@@ -18,8 +19,13 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     private final SegmentHistory history;
     private final GroupSnapshotFiles files;
 
-    private GroupMachine(LogGroup group, FailureGuard guard, SegmentHistory history, GroupSnapshotFiles files) {
-        super(group, guard);
+    private GroupMachine(
+            LogGroup group,
+            FailureGuard guard,
+            ClusterClock clusterClock,
+            SegmentHistory history,
+            GroupSnapshotFiles files) {
+        super(group, guard, clusterClock);
         this.history = history;
         this.files = files;
     }
@@ -41,7 +47,7 @@ final class GroupMachine extends HostedMachine<LogGroup> {
                 error -> log.reportCorruption(error.toString()));
         FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
         LogGroup group = new LogGroup(node.withEnvironment(guard.createEnvironment()), log, snapshot, history);
-        return new GroupMachine(group, guard, history, files);
+        return new GroupMachine(group, guard, node.clusterClock(), history, files);
     }
 
     SegmentHistory getHistory() {
@@ -56,6 +62,16 @@ final class GroupMachine extends HostedMachine<LogGroup> {
         if (!refused) {
             deliverMessage(group -> group.onMessage(senderNodeId, message));
         }
+    }
+
+    @Override
+    public boolean isLeaderIdle() {
+        return machine.isLeaderIdle();
+    }
+
+    @Override
+    public boolean isReadyToLead() {
+        return super.isReadyToLead() && history.getProblem() == null;
     }
 
     @Override

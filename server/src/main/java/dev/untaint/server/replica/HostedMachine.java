@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.log.ReplicatedStateMachine;
 import dev.untaint.replication.CheckpointedStateMachine;
 import java.util.List;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 abstract class HostedMachine<T extends ReplicatedStateMachine> implements CheckpointedStateMachine {
     final T machine;
     private final FailureGuard guard;
+    private final ClusterClock clusterClock;
     private boolean closed;
 
     /** {@code machine} must have been created with the environment of {@code guard}. */
-    HostedMachine(T machine, FailureGuard guard) {
+    HostedMachine(T machine, FailureGuard guard, ClusterClock clusterClock) {
+        this.clusterClock = clusterClock;
         this.machine = machine;
         this.guard = guard;
     }
@@ -43,6 +46,12 @@ abstract class HostedMachine<T extends ReplicatedStateMachine> implements Checkp
     @Override
     public final void onLeadershipLost() {
         machine.onLeadershipLost();
+    }
+
+    /** A leader without the cluster time grants no stream and starts no repair. */
+    @Override
+    public boolean isReadyToLead() {
+        return clusterClock.isReliable();
     }
 
     @Override

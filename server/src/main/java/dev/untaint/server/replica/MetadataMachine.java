@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataSnapshot;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class MetadataMachine extends HostedMachine<Coordinator> {
     private static final String STATE_FILE = "metadata.state";
 
-    private MetadataMachine(Coordinator coordinator, FailureGuard guard) {
-        super(coordinator, guard);
+    private MetadataMachine(Coordinator coordinator, FailureGuard guard, ClusterClock clusterClock) {
+        super(coordinator, guard, clusterClock);
     }
 
     static MetadataMachine open(LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory)
@@ -24,7 +25,14 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
                 : SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), MetadataSnapshot.class);
         FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
         return new MetadataMachine(
-                new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot), guard);
+                new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot),
+                guard,
+                node.clusterClock());
+    }
+
+    @Override
+    public boolean isLeaderIdle() {
+        return machine.isLeaderIdle();
     }
 
     @Override

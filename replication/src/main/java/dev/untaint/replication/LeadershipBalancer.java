@@ -1,0 +1,98 @@
+package dev.untaint.replication;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Returns leadership to the group's preferred replica, so that leaders stay spread over the log machines. It runs on a
+ * thread of its own in each of the other two replicas, and stores nothing.
+ *
+ * <p>A transfer needs an idle state machine here, and a preferred replica that is at its vote floor, is ready to lead
+ * and applies each entry within one check interval, all for the period that {@link TransferSchedule} sets. The transfer
+ * itself is an ordinary election, so safety depends on none of these conditions.
+ */
+final class LeadershipBalancer {
+    private static final Logger LOG = LoggerFactory.getLogger(LeadershipBalancer.class);
+    static final long CHECK_INTERVAL_MILLIS = 250;
+
+    private static final long DRAIN_TIMEOUT_MILLIS = 100;
+    private static final long ELECTION_TIMEOUT_MILLIS = 400;
+
+    private final ReplicaOptions options;
+    private final PeerNetwork network;
+    private final TransferSchedule schedule = new TransferSchedule();
+    private long previousAppliedIndex;
+
+    LeadershipBalancer(ReplicaOptions options, PeerNetwork network) {
+        this.options = options;
+        this.network = network;
+    }
+
+    /** Answers a leader's check in the preferred replica. A replica that is not ready refuses the request. */
+    static void handleReadinessCheck(RatisSession session, PeerConnection connection) throws IOException {
+        long requiredIndex = connection.getInput().readLong();
+        session.checkHealth();
+        StateMachineDriver driver = session.getDriver();
+        if (!session.isCaughtUp()
+                || driver.getAppliedIndex() < requiredIndex
+                || !driver.testMachine(CheckpointedStateMachine::isReadyToLead)) {
+            throw new IOException("this replica is not ready to lead from index " + requiredIndex);
+        }
+        connection.beginReply();
+    }
+
+    /** Checks the conditions, and transfers leadership if that is due. Blocks for at most a few seconds. */
+    void runCheck(@Nullable RatisSession session) {
+        Proposer proposer = session == null ? null : session.getDriver().getProposer();
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        if (session == null || proposer == null) {
+            schedule.recordCheck(false, nowMillis);
+            return;
+        }
+        StateMachineDriver driver = session.getDriver();
+        long requiredIndex = previousAppliedIndex;
+        previousAppliedIndex = driver.getAppliedIndex();
+        boolean conditionsHold =
+                isPreferredReplicaReady(requiredIndex) && driver.testMachine(CheckpointedStateMachine::isLeaderIdle);
+        if (schedule.recordCheck(conditionsHold, nowMillis)) {
+            transferLeadership(session, proposer);
+        }
+    }
+
+    private boolean isPreferredReplicaReady(long requiredIndex) {
+        try (PeerConnection connection = network.connect(options.preferredLeader())) {
+            connection.beginRequest(PeerConnection.RequestType.CHECK_READINESS);
+            connection.getOutput().writeLong(requiredIndex);
+            connection.awaitReply();
+            return true;
+        } catch (IOException e) {
+            LOG.debug("{}: the preferred replica is not ready", options.groupName(), e);
+            return false;
+        }
+    }
+
+    /** Commands that are proposed meanwhile are lost with the term, or are committed if the transfer fails. */
+    private void transferLeadership(RatisSession session, Proposer proposer) {
+        long startNanos = System.nanoTime();
+        try {
+            if (!proposer.pause(DRAIN_TIMEOUT_MILLIS)) {
+                throw new IOException("entries were still in flight after " + DRAIN_TIMEOUT_MILLIS + " ms");
+            }
+            session.transferLeadership(options.preferredLeader(), ELECTION_TIMEOUT_MILLIS);
+            LOG.info(
+                    "{}: transferred leadership to replica {} in {} ms",
+                    options.groupName(),
+                    options.preferredLeader(),
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("{}: the leadership transfer failed: {}", options.groupName(), e.toString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            proposer.resume();
+        }
+    }
+}
