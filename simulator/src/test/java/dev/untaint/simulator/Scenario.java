@@ -75,7 +75,11 @@ final class Scenario {
     }
 
     Scenario(long retentionMillis) {
-        simulation = new Simulation(events, new ClusterOptions(2, 2, 1, retentionMillis, 0, ShardOptions.DEFAULTS));
+        this(new ClusterOptions(2, 2, 1, retentionMillis, 0, ShardOptions.DEFAULTS));
+    }
+
+    Scenario(ClusterOptions options) {
+        simulation = new Simulation(events, options);
         waitUntilServing(A);
         waitUntilServing(B);
     }

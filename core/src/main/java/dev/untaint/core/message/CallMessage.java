@@ -17,6 +17,8 @@ public sealed interface CallMessage extends Message {
      *
      * @param callId unique for the sender, also across restarts
      * @param queryHandler the kind of handler that the caller expects, which decided what the caller waited for
+     * @param callerConfirmed whether the records of all steps that led to this call are durable; if false, the callee
+     *     records no write before a {@link CallerConfirm}
      * @param callBudget how many further calls the callee's subtree may make
      */
     @Tag(65)
@@ -28,6 +30,7 @@ public sealed interface CallMessage extends Message {
             String key,
             String handler,
             boolean queryHandler,
+            boolean callerConfirmed,
             byte[] input,
             int callBudget)
             implements CallMessage {}
@@ -62,6 +65,14 @@ public sealed interface CallMessage extends Message {
     /** The reads of these calls' subtrees are durable, or else may have been lost. It may overtake a reply. */
     @Tag(68)
     record Confirm(long[] callIds, boolean durable) implements CallMessage {}
+
+    /** The records of all steps that led to these calls are durable, or else may have been lost. */
+    @Tag(72)
+    record CallerConfirm(long[] callIds, boolean durable) implements CallMessage {}
+
+    /** Asks for a {@link CallerConfirm}, which may have been lost or gone to the key's former owner. */
+    @Tag(73)
+    record CallerConfirmRequest(long callId) implements CallMessage {}
 
     /** The call or forwarded request is still in progress, which restarts the sender's timeout. */
     @Tag(69)

@@ -66,6 +66,8 @@ public final class MessagePolicy {
             case CallMessage.Reply reply -> mayAnswer(senderId, Awaited.CALL, reply.callId());
             case CallMessage.ForwardReply reply ->
                 isSameService(senderId, nodeId) && mayAnswer(senderId, Awaited.CALL, reply.callId());
+            case CallMessage.CallerConfirm _ -> true; // It applies only to calls that its sender made.
+            case CallMessage.CallerConfirmRequest(long callId) -> mayAnswer(senderId, Awaited.CALL, callId);
             case CallMessage.KeepAlive(long callId) -> mayAnswer(senderId, Awaited.CALL, callId);
             case CallMessage.Confirm confirm ->
                 Arrays.stream(confirm.callIds()).allMatch(callId -> mayAnswer(senderId, Awaited.CALL, callId));

@@ -33,7 +33,7 @@ final class ActiveStep implements StepContext {
     private final Limits limits;
     private final long timeMillis;
     private final List<CallOutput> callOutputs;
-    private final boolean needsConfirmations;
+    private final boolean unconfirmed;
     private final @Nullable RerunGuard guard;
     private final List<Op> ops = new ArrayList<>(4);
 
@@ -58,7 +58,7 @@ final class ActiveStep implements StepContext {
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
         callOutputs = call.callOutputs;
         guard = call.guard;
-        needsConfirmations = !call.queryHandler && call.unconfirmedCalleeCount > 0;
+        unconfirmed = !call.queryHandler && !Confirmations.areOtherCallsConfirmed(call);
     }
 
     /** Takes the step from its handler. The owner thread may then call the package's accessors. */
@@ -68,6 +68,13 @@ final class ActiveStep implements StepContext {
 
     synchronized List<Op> getOps() {
         return ops;
+    }
+
+    /** Returns whether the step writes, sends or emits, or may have had that withheld. */
+    synchronized boolean hasOutputs() {
+        return (guard != null && !ops.isEmpty())
+                || ops.stream()
+                        .anyMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit);
     }
 
     synchronized @Nullable StepException getFailure() {
@@ -84,8 +91,8 @@ final class ActiveStep implements StepContext {
     }
 
     @Override
-    public boolean needsConfirmations() {
-        return needsConfirmations;
+    public synchronized boolean needsConfirmations() {
+        return unconfirmed && ops.isEmpty();
     }
 
     @Override
@@ -200,9 +207,6 @@ final class ActiveStep implements StepContext {
     private synchronized <T> T runOp(Supplier<T> op) {
         if (closed) {
             throw new StepException(Outcome.UNAVAILABLE, "the step has ended");
-        }
-        if (needsConfirmations) {
-            throw new IllegalStateException("the step must end with AwaitConfirmations before its first op");
         }
         if (failure == null) {
             try {

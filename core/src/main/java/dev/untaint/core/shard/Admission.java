@@ -65,12 +65,32 @@ final class Admission {
     void releaseStep(ActiveStep step) {
         KeyState key = step.key;
         step.call.step = null;
-        key.locked = false;
+        if (key.reservation == null) {
+            key.locked = false;
+        } else {
+            key.reservation.onStepEnded(step);
+        }
         if (!step.call.query) {
             commandSteps.remove(step);
             session.repair.onCommandStepEnded();
         }
-        session.cache.updateSize(key);
+        wakeLockWaiters(key);
+    }
+
+    /** Replaces the lock of a step that has ended, but cannot be recorded yet, with a reservation. */
+    KeyReservation reserveKey(ActiveStep step) {
+        KeyReservation reservation = new KeyReservation(session, step);
+        step.key.reservation = reservation;
+        step.key.locked = false;
+        wakeLockWaiters(step.key);
+        return reservation;
+    }
+
+    private void wakeLockWaiters(KeyState key) {
+        // The cache may trim a key, and a reserving step's writes need the fields that it has read.
+        if (key.reservation == null) {
+            session.cache.updateSize(key);
+        }
         while (!key.locked && !key.lockWaiters.isEmpty()) {
             retryStep(key.lockWaiters.removeFirst());
         }
@@ -125,6 +145,8 @@ final class Admission {
         KeyState key = session.cache.getState(call.key);
         if (key.locked) {
             key.lockWaiters.add(call);
+        } else if (key.reservation != null && key.reservation.excludesCall(call)) {
+            key.reservation.addWaiter(call);
         } else if (!session.repair.compensate(key)
                 || !RerunGuard.prepareStep(session, context, call)
                 || !assignId(call, nowMillis)) {

@@ -62,7 +62,7 @@ final class Call {
     int stepCount;
     List<CallOutput> callOutputs = List.of();
 
-    /** Must be durable before anything leaves the call. */
+    /** Must be durable before the call replies. */
     long writePosition;
     /** Must be durable before the call counts as confirmed. */
     long readPosition;
@@ -71,7 +71,10 @@ final class Call {
 
     int unconfirmedCalleeCount;
 
-    @Nullable Runnable onCalleesConfirmed;
+    /** The records of the steps that led to this call are durable. */
+    boolean callerConfirmed = true;
+
+    Confirmations.@Nullable Wait confirmationWait;
     /** The reply has been sent, and only its confirmation is outstanding. */
     boolean replied;
 

@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class CallRunner {
     /** Beyond this many, new calls fail. Ingress limits keep a shard far below it, unless a handler recurses widely. */
     private static final int MAX_CALLS = 100_000;
-    /** A command step that delays a fence for this long is aborted. The group closes the stream after 5 s. */
-    private static final long FENCED_STEP_TIMEOUT_MILLIS = 2_000;
+    /** A step that delays a fence or, by a reservation, other steps for this long is aborted. */
+    private static final long BLOCKING_STEP_TIMEOUT_MILLIS = 2_000;
 
     private final Session session;
     private final ShardContext context;
     private final StepRecorder recorder;
     private final long timeoutMillis;
+    private final boolean trackingEnabled;
     private final List<Call> calls = new ArrayList<>();
 
     CallRunner(Session session, ShardContext context) {
@@ -27,6 +28,7 @@ final class CallRunner {
         this.context = context;
         recorder = new StepRecorder(session, context);
         timeoutMillis = context.options.timeoutMillis();
+        trackingEnabled = context.options.trackingEnabled();
     }
 
     int getCallCount() {
@@ -88,14 +90,25 @@ final class CallRunner {
             restartQuery(call, session.repair.getEpoch());
         } else {
             CallOutput output = failure != null ? failure.toOutput() : getOutput(result);
-            recorder.commit(step, output == null ? null : output.outcome());
             call.state = Call.State.WAITING;
-            session.admission.releaseStep(step);
-            if (output != null) {
-                finish(call, output);
+            boolean failed = output != null && output.outcome() != Outcome.OK;
+            if (failed || Confirmations.areOtherCallsConfirmed(call) || !step.hasOutputs()) {
+                commitStep(step, result, output);
             } else {
-                suspend(call, result);
+                KeyReservation reservation = session.admission.reserveKey(step);
+                session.confirmations.awaitOtherCalls(
+                        call, () -> reservation.runWhenUnlocked(() -> commitStep(step, result, output)));
             }
+        }
+    }
+
+    private void commitStep(ActiveStep step, StepResult result, @Nullable CallOutput output) {
+        recorder.commit(step, output == null ? null : output.outcome());
+        session.admission.releaseStep(step);
+        if (output != null) {
+            finish(step.call, output);
+        } else {
+            suspend(step.call, result);
         }
     }
 
@@ -126,84 +139,49 @@ final class CallRunner {
     private void suspend(Call call, StepResult result) {
         call.deadlineMillis = Call.NO_DEADLINE;
         if (result instanceof StepResult.Call(List<CallTarget> targets)) {
-            Runnable dispatch = call.request.rerun() == null
-                    ? () -> session.outgoingCalls.dispatch(call, targets)
-                    : () -> session.policy.probes.dispatchWhenServing(call, targets);
-            if (hasCommandHandler(targets)) {
-                awaitConfirmed(call, dispatch);
-            } else {
-                awaitDurable(call, call.writePosition, dispatch);
-            }
+            startCalls(call, targets);
         } else if (result instanceof StepResult.Await await) {
-            awaitConfirmed(
+            session.confirmations.awaitAll(
                     call, () -> await.start().accept(() -> session.execute(() -> session.admission.requestStep(call))));
         } else if (result instanceof StepResult.Sleep(long millis)) {
             call.pausedMillis += millis;
             session.schedule(millis, () -> session.admission.requestStep(call));
         } else {
-            awaitCallees(call, () -> session.admission.requestStep(call));
+            session.confirmations.awaitOtherCalls(call, () -> session.admission.requestStep(call));
         }
     }
 
-    private static boolean hasCommandHandler(List<CallTarget> targets) {
-        for (CallTarget target : targets) {
-            if (!target.queryHandler()) {
-                return true;
-            }
+    private void startCalls(Call call, List<CallTarget> targets) {
+        if (call.request.rerun() != null) {
+            session.confirmations.awaitWrites(call, () -> session.policy.probes.dispatchWhenServing(call, targets));
+        } else if (trackingEnabled && !call.query && call.request.parentId() == Ids.NONE) {
+            session.outgoingCalls.dispatch(call, targets);
+        } else {
+            // Without read records there is no commit to overlap with. No client waits for a child request, and its
+            // marker must be durable before anything else of it is recorded.
+            session.confirmations.awaitWrites(call, () -> session.outgoingCalls.dispatch(call, targets));
         }
-        return false;
     }
 
     private void finish(Call call, CallOutput output) {
         abortExecution(call);
         call.deadlineMillis = Call.NO_DEADLINE;
-        if (call.queryHandler && call.origin instanceof IncomingCalls.Caller caller) {
-            awaitDurable(call, call.writePosition, () -> replyEarly(call, caller, output));
+        // A caller's next read can overlap with a leaf's commit. Above a leaf, an early reply mostly adds a message.
+        boolean readOnlyLeaf = call.writePosition == 0 && call.callCount == 0;
+        if ((call.queryHandler || readOnlyLeaf) && call.origin instanceof IncomingCalls.Caller caller) {
+            session.confirmations.awaitWrites(call, () -> replyEarly(call, caller, output));
         } else {
-            awaitConfirmed(call, () -> end(call, output));
+            session.confirmations.awaitSubtree(call, () -> end(call, output));
         }
     }
 
     private void replyEarly(Call call, IncomingCalls.Caller caller, CallOutput output) {
-        if (call.unconfirmedCalleeCount > 0 || !session.stream.isDurable(call.readPosition)) {
+        if (call.unconfirmedCalleeCount == 0 && session.stream.isDurable(call.readPosition)) {
+            end(call, output);
+        } else {
             caller.reply(call, output, false);
             call.replied = true;
-        }
-        awaitConfirmed(call, () -> end(call, call.replied ? IncomingCalls.CONFIRMED : output));
-    }
-
-    /** Runs {@code action} when all that the call has read, here or through its callees, is durable. */
-    private void awaitConfirmed(Call call, Runnable action) {
-        awaitDurable(call, Math.max(call.writePosition, call.readPosition), () -> awaitCallees(call, action));
-    }
-
-    private void awaitDurable(Call call, long position, Runnable action) {
-        if (session.stream.isDurable(position)) {
-            action.run();
-            return;
-        }
-        call.deadlineMillis = context.getMonotonicMillis() + timeoutMillis;
-        session.stream.awaitDurable(position, () -> {
-            if (!call.hasEnded()) {
-                call.deadlineMillis = Call.NO_DEADLINE;
-                action.run();
-            }
-        });
-    }
-
-    private static void awaitCallees(Call call, Runnable action) {
-        if (call.unconfirmedCalleeCount == 0) {
-            action.run();
-        } else {
-            call.onCalleesConfirmed = action;
-        }
-    }
-
-    void onCalleeConfirmed(Call call) {
-        Runnable action = call.onCalleesConfirmed;
-        if (--call.unconfirmedCalleeCount == 0 && action != null && !call.hasEnded()) {
-            call.onCalleesConfirmed = null;
-            action.run();
+            session.confirmations.awaitSubtree(call, () -> end(call, IncomingCalls.CONFIRMED));
         }
     }
 
@@ -264,6 +242,7 @@ final class CallRunner {
 
     private void remove(Call call) {
         call.state = Call.State.ENDED;
+        call.confirmationWait = null;
         Call last = calls.removeLast();
         if (call.index < calls.size()) {
             last.index = call.index;
@@ -294,10 +273,9 @@ final class CallRunner {
                 continue;
             }
             if (nowMillis >= call.deadlineMillis
-                    || (fenced
-                            && !call.query
-                            && step != null
-                            && nowMillis - step.startMillis >= FENCED_STEP_TIMEOUT_MILLIS)) {
+                    || (step != null
+                            && nowMillis - step.startMillis >= BLOCKING_STEP_TIMEOUT_MILLIS
+                            && ((fenced && !call.query) || KeyReservation.isDelayingCalls(step)))) {
                 context.count(Counter.CALLS_TIMED_OUT);
                 session.holds.addTimeout(call);
                 abort(

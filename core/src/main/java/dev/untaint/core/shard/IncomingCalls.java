@@ -2,11 +2,11 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Starts the synchronous calls that arrive, and sends their replies. Confirmations of one event go in one message. */
+/** Starts the synchronous calls that arrive, takes their callers' confirmations, and sends their replies. */
 final class IncomingCalls {
     /** The output of a call whose reply has been sent, once its reads are durable. */
     static final CallOutput CONFIRMED = new CallOutput(Outcome.OK, new byte[0]);
@@ -23,7 +23,20 @@ final class IncomingCalls {
             this.invoke = invoke;
         }
 
+        /** Asks the caller for its confirmation, which it sends unasked only to a command handler. */
+        void requestConfirmation(Call call) {
+            unconfirmedCalls.put(new CallKey(nodeId, callId), call);
+            session.send(nodeId, new CallMessage.CallerConfirmRequest(callId));
+        }
+
+        private void stopAwaitingConfirmation(Call call) {
+            if (!call.callerConfirmed) {
+                unconfirmedCalls.remove(new CallKey(nodeId, callId));
+            }
+        }
+
         void reply(Call call, CallOutput output, boolean confirmed) {
+            stopAwaitingConfirmation(call);
             session.send(
                     nodeId,
                     new CallMessage.Reply(
@@ -43,7 +56,7 @@ final class IncomingCalls {
             if (!call.replied) {
                 reply(call, output, true);
             } else if (output.outcome() == Outcome.OK) {
-                addConfirmation(nodeId, callId);
+                confirmations.add(nodeId, callId);
             } else {
                 session.send(nodeId, new CallMessage.Confirm(new long[] {callId}, false));
             }
@@ -56,23 +69,29 @@ final class IncomingCalls {
 
         @Override
         public void redirect(Call call, int ownerId) {
+            stopAwaitingConfirmation(call);
             session.send(ownerId, new CallMessage.RedirectedInvoke(nodeId, invoke));
         }
     }
 
+    private record CallKey(int callerNodeId, long callId) {}
+
     private final Session session;
     private final ShardContext context;
-    private final Map<Integer, LongArrayList> confirmations = new LinkedHashMap<>();
+    private final ConfirmationBatch confirmations;
+    /** The calls that have not replied, and expect a {@link CallMessage.CallerConfirm}. */
+    private final Map<CallKey, Call> unconfirmedCalls = new LinkedHashMap<>();
 
     IncomingCalls(Session session, ShardContext context) {
         this.session = session;
         this.context = context;
+        confirmations = new ConfirmationBatch(session, callIds -> new CallMessage.Confirm(callIds, true));
     }
 
     void onInvoke(int senderNodeId, CallMessage.Invoke invoke) {
         Caller caller = new Caller(senderNodeId, invoke);
         HandlerInfo handler = context.code.findHandler(invoke.handler());
-        // The caller's view decides: it waited for its reads only if it expected a command handler.
+        // The caller's view decides: it sends its confirmation only if it expected a command handler.
         Call call = new Call(
                 caller,
                 invoke.request(),
@@ -83,6 +102,10 @@ final class IncomingCalls {
                 invoke.input(),
                 invoke.queryHandler() || (handler != null && handler.query()));
         call.callBudget = invoke.callBudget();
+        call.callerConfirmed = invoke.callerConfirmed();
+        if (!call.callerConfirmed && !call.queryHandler) {
+            unconfirmedCalls.put(new CallKey(senderNodeId, invoke.callId()), call);
+        }
         if (handler == null || (invoke.queryHandler() && !handler.query())) {
             String kind = handler == null ? "handler " : "query handler ";
             caller.respond(
@@ -95,17 +118,39 @@ final class IncomingCalls {
         }
     }
 
-    private void addConfirmation(int nodeId, long callId) {
-        boolean first = confirmations.isEmpty();
-        confirmations.computeIfAbsent(nodeId, _ -> new LongArrayList()).add(callId);
-        if (first) {
-            session.execute(this::sendConfirmations);
+    void onCallerConfirm(int senderNodeId, CallMessage.CallerConfirm confirm) {
+        for (long callId : confirm.callIds()) {
+            Call call = unconfirmedCalls.remove(new CallKey(senderNodeId, callId));
+            if (call != null && confirm.durable()) {
+                session.confirmations.onCallerConfirmed(call);
+            } else if (call != null) {
+                abortUnconfirmedCall(call, senderNodeId);
+            }
         }
     }
 
-    private void sendConfirmations() {
-        confirmations.forEach(
-                (nodeId, callIds) -> session.send(nodeId, new CallMessage.Confirm(callIds.toLongArray(), true)));
-        confirmations.clear();
+    void onDisconnect(int nodeId) {
+        for (CallKey key : List.copyOf(unconfirmedCalls.keySet())) {
+            Call call = key.callerNodeId == nodeId ? unconfirmedCalls.remove(key) : null;
+            if (call != null) {
+                abortUnconfirmedCall(call, nodeId);
+            }
+        }
+    }
+
+    private void abortUnconfirmedCall(Call call, int callerNodeId) {
+        session.calls.abort(
+                call,
+                Outcome.UNAVAILABLE,
+                "the caller on node " + callerNodeId + " did not confirm that its records are durable");
+    }
+
+    /** A confirmation can be lost or overtake its call, and a caller that has failed sends none. */
+    void repeatConfirmRequests() {
+        unconfirmedCalls.forEach((key, call) -> {
+            if (call.confirmationWait != null) {
+                session.send(key.callerNodeId, new CallMessage.CallerConfirmRequest(key.callId));
+            }
+        });
     }
 }

@@ -56,7 +56,10 @@ final class KeyCache {
         int skippedCount = 0;
         while (bytes > context.options.cacheBytes() && skippedCount < MAX_SKIPPED_KEYS) {
             KeyState eldest = keys.pollFirstEntry().getValue();
-            if (eldest.locked || !eldest.lockWaiters.isEmpty() || !eldest.isStored(appliedPosition)) {
+            if (eldest.locked
+                    || eldest.reservation != null
+                    || !eldest.lockWaiters.isEmpty()
+                    || !eldest.isStored(appliedPosition)) {
                 keys.put(eldest.key, eldest);
                 skippedCount++;
             } else {

@@ -39,6 +39,8 @@ final class KeyState {
     final String key;
     final ArrayDeque<Call> lockWaiters = new ArrayDeque<>(0);
     boolean locked;
+
+    @Nullable KeyReservation reservation;
     /** The last step that wrote the key. A query waits until it is durable. */
     long lastStepPosition;
     /** What the cache has counted of {@link #getBytes}. */

@@ -4,7 +4,10 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a step's calls, each at most once, and resumes the caller when all have ended. */
 final class OutgoingCalls {
@@ -13,7 +16,14 @@ final class OutgoingCalls {
         final Call caller;
         final CallOutput[] outputs;
         final long pausedMillisBefore;
+        /** The callees that expect a {@link CallMessage.CallerConfirm}, or null if there are none. */
+        @Nullable Set<Callee> waitingCallees;
+        /** The records of the steps that led to these calls are durable. */
+        boolean callerConfirmed;
+
         int pendingCount;
+        /** Early replies. They count for the caller only once it resumes, since no sibling depends on them. */
+        int unconfirmedCount;
 
         Join(Call caller, int callCount) {
             this.caller = caller;
@@ -27,6 +37,10 @@ final class OutgoingCalls {
     private final class Callee extends PendingReplies.Entry {
         final Join join;
         final int index;
+        long callId;
+        /** Differs from {@code nodeId} after a redirect. */
+        int ownerNodeId;
+
         boolean replied;
         boolean confirmed;
 
@@ -34,6 +48,7 @@ final class OutgoingCalls {
             super(nodeId);
             this.join = join;
             this.index = index;
+            ownerNodeId = nodeId;
         }
 
         @Override
@@ -49,10 +64,12 @@ final class OutgoingCalls {
 
     private final Session session;
     private final ShardContext context;
+    private final ConfirmationBatch confirmations;
 
     OutgoingCalls(Session session, ShardContext context) {
         this.session = session;
         this.context = context;
+        confirmations = new ConfirmationBatch(session, callIds -> new CallMessage.CallerConfirm(callIds, true));
     }
 
     /** Throws {@link StepException} if the target of a call or a request is invalid. Thread-safe. */
@@ -71,6 +88,8 @@ final class OutgoingCalls {
 
     void dispatch(Call caller, List<CallTarget> targets) {
         Join join = new Join(caller, targets.size());
+        join.callerConfirmed = session.confirmations.isConfirmed(caller);
+        session.stream.requestDurable(caller.readPosition);
         caller.callCount += targets.size();
         if (targets.isEmpty()) {
             resumeCaller(join);
@@ -105,19 +124,56 @@ final class OutgoingCalls {
         }
         int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
                 .id();
-        long callId = session.pendingReplies.add(new Callee(nodeId, join, index));
+        Callee callee = new Callee(nodeId, join, index);
+        callee.callId = session.pendingReplies.add(callee);
         session.send(
                 nodeId,
                 new CallMessage.Invoke(
-                        callId,
+                        callee.callId,
                         caller.request,
                         caller.epoch,
                         path,
                         target.key(),
                         target.handler(),
                         target.queryHandler(),
+                        join.callerConfirmed,
                         target.input(),
                         callBudget));
+        if (!join.callerConfirmed && !target.queryHandler()) {
+            confirmWhenDurable(callee);
+        }
+    }
+
+    private void confirmWhenDurable(Callee callee) {
+        Join join = callee.join;
+        if (join.callerConfirmed) {
+            confirmations.add(callee.ownerNodeId, callee.callId);
+        } else if (join.waitingCallees == null) {
+            Set<Callee> callees = new LinkedHashSet<>();
+            callees.add(callee);
+            join.waitingCallees = callees;
+            session.confirmations.runWhenConfirmed(join.caller, () -> {
+                join.callerConfirmed = true;
+                for (Callee waiting : callees) {
+                    if (!waiting.replied) {
+                        confirmations.add(waiting.ownerNodeId, waiting.callId);
+                    }
+                }
+            });
+        } else {
+            join.waitingCallees.add(callee);
+        }
+    }
+
+    void onConfirmRequest(int senderNodeId, long callId) {
+        if (session.pendingReplies.find(callId) instanceof Callee callee
+                && !callee.replied
+                && (callee.join.callerConfirmed || !callee.join.caller.hasEnded())) {
+            callee.ownerNodeId = senderNodeId;
+            confirmWhenDurable(callee);
+        } else {
+            session.send(senderNodeId, new CallMessage.CallerConfirm(new long[] {callId}, false));
+        }
     }
 
     void onReply(CallMessage.Reply reply) {
@@ -129,7 +185,7 @@ final class OutgoingCalls {
         if (reply.confirmed() || callee.confirmed) {
             session.pendingReplies.remove(reply.callId());
         } else {
-            caller.unconfirmedCalleeCount++;
+            callee.join.unconfirmedCount++;
         }
         caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
         caller.callCount += reply.callCount();
@@ -155,7 +211,11 @@ final class OutgoingCalls {
                 callee.fail(context.topology.getShard(callee.nodeId).getName() + " could not make its reads durable");
             } else if (callee.replied) {
                 session.pendingReplies.remove(callId);
-                session.calls.onCalleeConfirmed(callee.join.caller);
+                if (callee.join.pendingCount > 0) {
+                    callee.join.unconfirmedCount--;
+                } else {
+                    session.confirmations.onCalleeConfirmed(callee.join.caller);
+                }
             } else {
                 callee.confirmed = true;
             }
@@ -181,6 +241,8 @@ final class OutgoingCalls {
                             "call count exceeds the limit max_calls_per_request: "
                                     + context.options.limits().maxCallsPerRequest()));
         }
+        caller.confirmationWait = null;
+        caller.unconfirmedCalleeCount += join.unconfirmedCount;
         caller.callOutputs = Arrays.asList(join.outputs);
         session.admission.requestStep(caller);
     }

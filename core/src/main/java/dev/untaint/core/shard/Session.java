@@ -31,6 +31,7 @@ final class Session {
     final Ingress ingress;
     final Admission admission;
     final CallRunner calls;
+    final Confirmations confirmations;
     final PendingReplies pendingReplies;
     final OutgoingCalls outgoingCalls;
     final IncomingCalls incomingCalls;
@@ -65,6 +66,7 @@ final class Session {
         ingress = new Ingress(this, context);
         admission = new Admission(this, context);
         calls = new CallRunner(this, context);
+        confirmations = new Confirmations(this, context);
         pendingReplies = new PendingReplies(context);
         outgoingCalls = new OutgoingCalls(this, context);
         incomingCalls = new IncomingCalls(this, context);
@@ -173,6 +175,7 @@ final class Session {
             deadlineCheckMillis = nowMillis + DEADLINE_CHECK_MILLIS;
             calls.checkDeadlines(nowMillis);
             pendingReplies.checkDeadlines(nowMillis);
+            incomingCalls.repeatConfirmRequests();
         }
         admission.retryParkedCalls();
         ingress.onTick(nowMillis);
@@ -196,6 +199,8 @@ final class Session {
             case CallMessage.RedirectedForward(int nodeId, var forward) -> ingress.onForward(nodeId, forward);
             case CallMessage.Reply reply -> outgoingCalls.onReply(reply);
             case CallMessage.Confirm confirm -> outgoingCalls.onConfirm(confirm);
+            case CallMessage.CallerConfirm confirm -> incomingCalls.onCallerConfirm(senderNodeId, confirm);
+            case CallMessage.CallerConfirmRequest(long callId) -> outgoingCalls.onConfirmRequest(senderNodeId, callId);
             case CallMessage.KeepAlive(long callId) -> pendingReplies.keepAlive(callId);
             case CallMessage.Probe _ -> policy.probes.onProbe(senderNodeId);
             case CallMessage.ProbeReply _ -> policy.probes.onReply(senderNodeId);

@@ -114,6 +114,7 @@ public final class Shard {
                 session.stream.onLeaderLost(-1);
             }
             session.pendingReplies.failEntries(entry -> entry.nodeId == nodeId, "is unreachable");
+            session.incomingCalls.onDisconnect(nodeId);
             session.outbox.onDisconnect(nodeId);
             session.policy.probes.onDisconnect(nodeId);
         });

@@ -16,9 +16,10 @@ public interface StepContext {
     List<CallOutput> getCallOutputs();
 
     /**
-     * Returns whether reads of earlier calls are not yet known to be durable. If so, the step may run no op: in place
-     * of its first, the host ends it with {@link StepResult.AwaitConfirmations}, and runs the op in the next step.
-     * Constant during a step, and always false in a query handler.
+     * Returns whether the step has no op yet, and the records of the request's earlier calls are not yet known to be
+     * durable. If so, the host should not write, send or emit: it ends the step with {@link
+     * StepResult.AwaitConfirmations}, and runs that op in the next step. Other commands can then use the key
+     * meanwhile. Always false in a query handler.
      */
     boolean needsConfirmations();
 

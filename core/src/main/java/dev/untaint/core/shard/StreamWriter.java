@@ -102,10 +102,15 @@ final class StreamWriter {
 
     /** Runs {@code action} once {@code position} is durable, at once if it is, and sends the record without delay. */
     void awaitDurable(long position, Runnable action) {
+        requestDurable(position);
+        runWhenDurable(position, action);
+    }
+
+    /** Sends the record at {@code position} without delay, unless that has been requested before. */
+    void requestDurable(long position) {
         if (position > urgentPosition) {
             flush();
         }
-        runWhenDurable(position, action);
     }
 
     /** Like {@link #awaitDurable}, but causes no additional append. */

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import static dev.untaint.core.shard.FakeService.DONE;
 import static dev.untaint.core.shard.FakeService.createCall;
+import static dev.untaint.core.shard.FakeService.createReturn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.CallMessage;
@@ -12,6 +13,7 @@ import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Promise P1: what leaves the shard, and when. */
@@ -31,20 +33,90 @@ class DurabilityTest extends ShardFixture {
     }
 
     @Test
-    void callToCommandHandlerWaitsForReadsButCallToQueryHandlerDoesNot() {
-        for (String handler : List.of("query", "increment")) {
-            service.define("read-then-" + handler, step -> {
-                step.get("n");
-                return createCall("remote", "r", handler);
-            });
-        }
+    void callLeavesAtOnceAndOnlyACommandHandlerGetsTheConfirmationUnasked() {
         group.stalled = true;
-        submit("k", "read-then-query");
-        submit("k", "read-then-increment");
-        assertThat(takeMessage(CallMessage.Invoke.class).handler()).isEqualTo("query");
+        var queryInvoke = submitReadThenCall("query");
+        var commandInvoke = submitReadThenCall("increment");
+        assertThat(List.of(queryInvoke, commandInvoke)).noneMatch(CallMessage.Invoke::callerConfirmed);
+        assertThat(takeMessages(CallMessage.CallerConfirm.class)).isEmpty();
 
         resumeLog();
-        assertThat(takeMessage(CallMessage.Invoke.class).handler()).isEqualTo("increment");
+        assertCallerConfirm(commandInvoke.callId(), true);
+        receiveFromRemote(new CallMessage.CallerConfirmRequest(queryInvoke.callId()));
+        assertCallerConfirm(queryInvoke.callId(), true);
+    }
+
+    @Test
+    void restartedCallerRefusesTheConfirmation() {
+        group.stalled = true;
+        var invoke = submitReadThenCall("increment");
+        crashAndRestart();
+        receiveFromRemote(new CallMessage.CallerConfirmRequest(invoke.callId()));
+        assertCallerConfirm(invoke.callId(), false);
+    }
+
+    @Test
+    void readingCommandHandlerRepliesWithoutItsCallersConfirmation() {
+        service.define("read", step -> createReturn(step.get("n")));
+        group.stalled = true;
+        invokeUnconfirmed("read");
+        assertThat(takeMessage(CallMessage.Reply.class).confirmed()).isFalse();
+        resumeLog();
+        assertThat(takeMessage(CallMessage.Confirm.class).durable()).isTrue();
+    }
+
+    @Test
+    void unconfirmedWriteReservesItsKeyAgainstCommandsOnly() {
+        submit("k", "increment");
+        invokeUnconfirmed("increment");
+        var later = submit("k", "increment");
+        assertValue("k", 1);
+        assertThat(later.isDone()).isFalse();
+        assertThat(takeMessages(CallMessage.Reply.class)).isEmpty();
+
+        receiveFromRemote(new CallMessage.CallerConfirm(new long[] {1}, true));
+        assertThat(takeMessage(CallMessage.Reply.class).outcome()).isEqualTo(Outcome.OK);
+        assertThat(getOutcome(later)).isEqualTo(Outcome.OK);
+        assertValue("k", 3);
+    }
+
+    @Test
+    void refusalOrDisconnectDiscardsAnUnconfirmedWrite() {
+        invokeUnconfirmed("increment");
+        receiveFromRemote(new CallMessage.CallerConfirm(new long[] {1}, false));
+        invokeUnconfirmed("increment");
+        shard.onDisconnect(REMOTE);
+        advance(100);
+
+        assertThat(takeMessages(CallMessage.Reply.class))
+                .extracting(CallMessage.Reply::outcome)
+                .containsExactly(Outcome.UNAVAILABLE, Outcome.UNAVAILABLE);
+        assertThat(getSteps()).isEmpty();
+    }
+
+    @Test
+    void silentCallerIsAskedAgainAndBlocksOtherCommandsForTwoSeconds() {
+        invokeUnconfirmed("increment");
+        var later = submit("k", "increment");
+        advance(1_900);
+        assertThat(takeMessages(CallMessage.CallerConfirmRequest.class)).hasSizeGreaterThan(1);
+        assertThat(later.isDone()).isFalse();
+
+        advance(500);
+        assertThat(takeMessage(CallMessage.Reply.class).outcome()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(getOutcome(later)).isEqualTo(Outcome.OK);
+        assertValue("k", 1);
+    }
+
+    @Test
+    void queryHandlerAsksForItsCallersConfirmationBeforeAnExternalCall() {
+        var started = new AtomicBoolean();
+        service.define("query-external", _ -> new StepResult.Await(_ -> started.set(true)));
+        invokeUnconfirmed("query-external");
+        assertThat(takeMessage(CallMessage.CallerConfirmRequest.class).callId()).isOne();
+        assertThat(started).isFalse();
+        receiveFromRemote(new CallMessage.CallerConfirm(new long[] {1}, true));
+        assertThat(started).isTrue();
     }
 
     @Test
@@ -130,6 +202,35 @@ class DurabilityTest extends ShardFixture {
         assertThat(group.records).hasSize(2);
         assertThat(getSteps().getLast().input()).isNull();
         assertThat(getSteps().getLast().ops()).containsExactly(new Op.Put("n", Value.ABSENT, new Value.Int(2)));
+    }
+
+    private CallMessage.Invoke submitReadThenCall(String calleeHandler) {
+        service.define("read-then-" + calleeHandler, step -> {
+            step.get("n");
+            return createCall("remote", "r", calleeHandler);
+        });
+        submit("k", "read-then-" + calleeHandler);
+        return takeMessage(CallMessage.Invoke.class);
+    }
+
+    private void invokeUnconfirmed(String handler) {
+        receiveFromRemote(new CallMessage.Invoke(
+                1,
+                createRemoteRequest(false),
+                0,
+                "0",
+                "k",
+                handler,
+                handler.startsWith("query"),
+                false,
+                NO_INPUT,
+                100));
+    }
+
+    private void assertCallerConfirm(long callId, boolean durable) {
+        var confirm = takeMessage(CallMessage.CallerConfirm.class);
+        assertThat(confirm.callIds()).containsExactly(callId);
+        assertThat(confirm.durable()).isEqualTo(durable);
     }
 
     private PendingResponse submitDependentWrite() {

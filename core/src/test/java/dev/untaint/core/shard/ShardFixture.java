@@ -161,7 +161,7 @@ abstract class ShardFixture {
 
     void invoke(RequestInfo request, int epoch, String key, String handler) {
         receiveFromRemote(new CallMessage.Invoke(
-                1, request, epoch, "0", key, handler, handler.startsWith("query"), NO_INPUT, 100));
+                1, request, epoch, "0", key, handler, handler.startsWith("query"), true, NO_INPUT, 100));
     }
 
     void reply(CallMessage.Invoke invoke, Outcome outcome, int epoch, boolean confirmed) {

@@ -114,7 +114,7 @@ final class HandlerContext implements CommandContext {
     public <I> String send(CommandRef<I, ?> handler, String key, I input, Duration delay) {
         byte[] json = JsonCodec.encode(input);
         return Ids.formatRequestId(
-                evaluateOp(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
+                evaluateOutput(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
     }
 
     @Override
@@ -124,7 +124,7 @@ final class HandlerContext implements CommandContext {
                     "service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
         }
         byte[] json = JsonCodec.encode(payload);
-        return Ids.formatEffectId(evaluateOp(step -> step.emit(type.name(), json, toMillis(delay))));
+        return Ids.formatEffectId(evaluateOutput(step -> step.emit(type.name(), json, toMillis(delay))));
     }
 
     @Override
@@ -164,17 +164,22 @@ final class HandlerContext implements CommandContext {
     }
 
     private void runOp(Consumer<StepContext> op) {
-        evaluateOp(step -> {
+        evaluateOutput(step -> {
             op.accept(step);
             return step;
         });
     }
 
+    /** Evaluates an op that writes, sends or emits. */
+    private <T> T evaluateOutput(Function<StepContext, T> op) {
+        while (thread.getStep().needsConfirmations()) {
+            thread.suspend(new StepResult.AwaitConfirmations());
+        }
+        return evaluateOp(op);
+    }
+
     private <T> T evaluateOp(Function<StepContext, T> op) {
         StepContext step = thread.getStep();
-        while (step.needsConfirmations()) {
-            step = thread.suspend(new StepResult.AwaitConfirmations());
-        }
         try {
             return op.apply(step);
         } catch (StepException e) {

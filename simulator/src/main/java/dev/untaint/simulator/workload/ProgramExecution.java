@@ -111,7 +111,10 @@ final class ProgramExecution implements Execution {
     }
 
     private @Nullable StepResult executeOp(Instruction instruction, StepContext step) {
-        if (step.needsConfirmations()) {
+        boolean isRead = instruction instanceof Instruction.Get
+                || instruction instanceof Instruction.GetAll
+                || instruction instanceof Instruction.AtLeast;
+        if (!isRead && step.needsConfirmations()) {
             nextIndex--;
             return new StepResult.AwaitConfirmations();
         }
