@@ -28,6 +28,11 @@ final class DataFile extends HistoryFile implements FrameSource {
     }
 
     @Override
+    public int touchByte(long offset) {
+        return getFile().touchByte(offset - getStartOffset());
+    }
+
+    @Override
     public void copyTo(long offset, byte[] target, int targetOffset, int length) {
         getFile().copyTo(offset - getStartOffset(), target, targetOffset, length);
     }

@@ -10,5 +10,8 @@ package dev.untaint.history;
 interface FrameSource extends OffsetRange {
     int MAX_HEADER_BYTES = 17;
 
+    /** Returns the byte at {@code offset} without verifying it. Its only use is to load a cache line. */
+    int touchByte(long offset);
+
     void copyTo(long offset, byte[] target, int targetOffset, int length);
 }

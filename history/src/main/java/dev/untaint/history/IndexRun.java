@@ -74,6 +74,11 @@ final class IndexRun extends HistoryFile implements PostingSource {
     }
 
     @Override
+    public void findRequestWrites(long[] requestIds, Lookup lookup) {
+        getSection(IndexType.REQUEST).findPostings(requestIds, lookup);
+    }
+
+    @Override
     public long findFirstOffset(long tick) {
         if (tick > getMaxTick()) {
             return NOT_FOUND;

@@ -1,5 +1,7 @@
 package dev.untaint.history;
 
+import java.util.Arrays;
+
 /** Searches one index of a run, which has the layout of {@link SectionHeader}. Thread-safe. */
 final class IndexSection {
     private final MappedFile file;
@@ -34,8 +36,8 @@ final class IndexSection {
 
     /** Returns the block's length. */
     int copyBlock(int block, byte[] target) {
-        long position = file.getLong(getEntryPosition(block) + Long.BYTES);
-        int length = (int) (file.getLong(getEntryPosition(block + 1) + Long.BYTES) - position);
+        long position = getBlockPosition(block);
+        int length = (int) (getBlockPosition(block + 1) - position);
         file.copyTo(position, target, 0, length);
         return length;
     }
@@ -55,6 +57,59 @@ final class IndexSection {
      * if there is none. {@code key} lies within the section's range of keys.
      */
     boolean seek(BlockCursor cursor, long key, long minPosting) {
+        cursor.reset(this, findBlock(cursor, key, minPosting));
+        while (cursor.next()) {
+            if (cursor.getKey() > key || (cursor.getKey() == key && cursor.getPosting() >= minPosting)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Passes the postings of the sorted {@code keys} to {@code lookup}. It first finds and prefetches the blocks of
+     * many keys, so that their cache misses overlap, and then decodes each of those blocks once.
+     */
+    void findPostings(long[] keys, Lookup lookup) {
+        int maxIndex = Arrays.binarySearch(keys, header.maxKey());
+        int toIndex = maxIndex < 0 ? ~maxIndex : maxIndex + 1;
+        int minIndex = Arrays.binarySearch(keys, header.minKey());
+        int[] blocks = lookup.blocks;
+        for (int start = minIndex < 0 ? ~minIndex : minIndex; start < toIndex; start += blocks.length) {
+            int count = Math.min(blocks.length, toIndex - start);
+            for (int index = 0; index < count; index++) {
+                blocks[index] = findBlock(lookup.cursor, keys[start + index], 0);
+            }
+            int sum = 0;
+            for (int index = 0; index < count; index++) {
+                sum += file.touchByte(getBlockPosition(blocks[index]))
+                        + file.touchByte(getBlockPosition(blocks[index] + 1) - 1);
+            }
+            lookup.touchedSum += sum;
+            joinBlocks(keys, start, count, lookup);
+        }
+    }
+
+    private void joinBlocks(long[] keys, int start, int count, Lookup lookup) {
+        BlockCursor cursor = lookup.cursor;
+        boolean more = true;
+        for (int index = 0; index < count && more; index++) {
+            long key = keys[start + index];
+            if (index == 0 || lookup.blocks[index] > cursor.getBlock()) {
+                cursor.reset(this, lookup.blocks[index]);
+                more = cursor.next();
+            }
+            lookup.key = key;
+            for (; more && cursor.getKey() <= key; more = cursor.next()) {
+                if (cursor.getKey() == key) {
+                    lookup.addPosting(cursor.getPosting());
+                }
+            }
+        }
+    }
+
+    /** Returns the last block that starts before ({@code key}, {@code minPosting}), or else the first block. */
+    private int findBlock(BlockCursor cursor, long key, long minPosting) {
         long slotPosition = header.getRadixTablePosition() + header.getSlot(key) * Integer.BYTES;
         int low = file.getInt(slotPosition);
         int high = file.getInt(slotPosition + Integer.BYTES);
@@ -66,13 +121,11 @@ final class IndexSection {
                 high = middle;
             }
         }
-        cursor.reset(this, Math.max(0, low - 1));
-        while (cursor.next()) {
-            if (cursor.getKey() > key || (cursor.getKey() == key && cursor.getPosting() >= minPosting)) {
-                return true;
-            }
-        }
-        return false;
+        return Math.max(0, low - 1);
+    }
+
+    private long getBlockPosition(int block) {
+        return file.getLong(getEntryPosition(block) + Long.BYTES);
     }
 
     private boolean startsBefore(BlockCursor cursor, int block, long key, long minPosting) {

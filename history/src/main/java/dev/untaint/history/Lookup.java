@@ -1,11 +1,18 @@
 package dev.untaint.history;
 
+import dev.untaint.core.history.HistoryReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The parameters, result and buffers of one index lookup. A reader reuses it. */
 final class Lookup {
     final BlockCursor cursor = new BlockCursor();
     final LongArrayList postingBuffer = new LongArrayList();
+
+    final int[] blocks = new int[HistoryReader.PREFETCH_COUNT];
+
+    /** The sum of the bytes that were loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
+    int touchedSum;
 
     IndexType type = IndexType.REQUEST;
     long key;
@@ -13,13 +20,21 @@ final class Lookup {
     long toOffset;
 
     private LongArrayList offsets = postingBuffer;
+    private @Nullable LongArrayList foundKeys;
     private boolean writesOnly;
     private long maxSize;
 
     void setResult(LongArrayList result, int maxCount, boolean skipsReads) {
         offsets = result;
+        foundKeys = null;
         maxSize = (long) result.size() + maxCount;
         writesOnly = skipsReads;
+    }
+
+    /** Prepares a lookup of the writes of many keys. {@code keys} gets the key of each offset in {@code result}. */
+    void setBatchResult(LongArrayList result, LongArrayList keys) {
+        setResult(result, Integer.MAX_VALUE, true);
+        foundKeys = keys;
     }
 
     boolean isFull() {
@@ -34,6 +49,9 @@ final class Lookup {
         }
         if (offset >= fromOffset && (!writesOnly || (posting & 1) != 0)) {
             offsets.add(offset);
+            if (foundKeys != null) {
+                foundKeys.add(key);
+            }
         }
         return !isFull();
     }

@@ -131,6 +131,11 @@ final class MappedFile implements AutoCloseable {
         return mapping.get(INT, position);
     }
 
+    /** Returns a byte without verifying it. Its only use is to load a cache line. */
+    int touchByte(long position) {
+        return mapping.get(ValueLayout.JAVA_BYTE, position);
+    }
+
     void copyTo(long position, byte[] target, int targetOffset, int length) {
         for (long page = position >>> PAGE_SHIFT; page << PAGE_SHIFT < position + length; page++) {
             verifyOnce(page);

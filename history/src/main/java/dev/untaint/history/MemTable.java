@@ -1,6 +1,7 @@
 package dev.untaint.history;
 
 import dev.untaint.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,20 +12,21 @@ import java.lang.invoke.VarHandle;
  *
  * <pre>
  * entry: | key (64) | previous entry of the bucket + 1 (28) | index type (4) | posting, from the start offset (32) |
+ * head:  | Bloom filter of the bucket's keys, 2 bits per key (32) | newest entry of the bucket + 1 (32) |
  * </pre>
  */
 final class MemTable implements FrameSource, PostingSource {
-    private static final VarHandle HEAD = MethodHandles.arrayElementVarHandle(int[].class);
+    private static final VarHandle HEAD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int FRAME_BYTES_PER_ENTRY = 16;
     private static final int TYPE_SHIFT = 32;
     private static final int TYPE_MASK = 15;
     private static final int PREVIOUS_SHIFT = 36;
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+    private static final long ENTRY_MASK = 0xFFFF_FFFFL;
 
     private final long startOffset;
     private final byte[] frames;
     private final long[] entries;
-    private final int[] heads;
+    private final long[] heads;
     private int entryCount;
     private volatile int frameBytes;
 
@@ -33,7 +35,7 @@ final class MemTable implements FrameSource, PostingSource {
         this.startOffset = startOffset;
         this.frames = new byte[capacityBytes];
         this.entries = new long[2 * entryCapacity];
-        this.heads = new int[Integer.highestOneBit(Math.max(1, entryCapacity / 2))];
+        this.heads = new long[Integer.highestOneBit(Math.max(1, entryCapacity / 2))];
     }
 
     /** Returns the capacity that holds the given amounts. */
@@ -66,12 +68,14 @@ final class MemTable implements FrameSource, PostingSource {
     /** Adds a posting for the frame that is added next. */
     void addPosting(IndexType type, long term, boolean write) {
         long key = type.getKey(term);
-        int bucket = getBucket(type, key);
+        long hash = computeHash(type, key);
+        int bucket = getBucket(hash);
+        long head = heads[bucket];
         long posting = (long) frameBytes << 1 | (write ? 1 : 0);
         entries[2 * entryCount] = key;
         entries[2 * entryCount + 1] =
-                (long) heads[bucket] << PREVIOUS_SHIFT | (long) type.ordinal() << TYPE_SHIFT | posting;
-        HEAD.setRelease(heads, bucket, ++entryCount);
+                (head & ENTRY_MASK) << PREVIOUS_SHIFT | (long) type.ordinal() << TYPE_SHIFT | posting;
+        HEAD.setRelease(heads, bucket, (head & ~ENTRY_MASK) | getFilterMask(hash) | ++entryCount);
     }
 
     void addFrame(ByteWriter header, byte[] records, int recordOffset, int recordLength) {
@@ -79,6 +83,11 @@ final class MemTable implements FrameSource, PostingSource {
         System.arraycopy(header.getArray(), 0, frames, position, header.size());
         System.arraycopy(records, recordOffset, frames, position + header.size(), recordLength);
         frameBytes = position + header.size() + recordLength;
+    }
+
+    @Override
+    public int touchByte(long offset) {
+        return frames[(int) (offset - startOffset)];
     }
 
     @Override
@@ -104,6 +113,14 @@ final class MemTable implements FrameSource, PostingSource {
         boolean more = true;
         while (more && !newestFirst.isEmpty()) {
             more = lookup.addPosting(newestFirst.popLong());
+        }
+    }
+
+    @Override
+    public void findRequestWrites(long[] requestIds, Lookup lookup) {
+        for (long requestId : requestIds) {
+            lookup.key = requestId;
+            findPostings(lookup);
         }
     }
 
@@ -136,16 +153,26 @@ final class MemTable implements FrameSource, PostingSource {
     }
 
     private int getNewestEntry(IndexType type, long key) {
-        return (int) HEAD.getAcquire(heads, getBucket(type, key)) - 1;
+        long hash = computeHash(type, key);
+        long head = (long) HEAD.getAcquire(heads, getBucket(hash));
+        long mask = getFilterMask(hash);
+        return (head & mask) == mask ? (int) head - 1 : -1;
     }
 
     private int getPreviousEntry(int entry) {
         return (int) (entries[2 * entry + 1] >>> PREVIOUS_SHIFT) - 1;
     }
 
-    private int getBucket(IndexType type, long key) {
-        // All ticks share a bucket, because they are searched by range.
-        long hash = ((type == IndexType.TIME ? 0 : key) * (TYPE_MASK + 1) + type.ordinal()) * MULTIPLIER;
+    private int getBucket(long hash) {
         return (int) Math.unsignedMultiplyHigh(hash, heads.length);
+    }
+
+    private static long computeHash(IndexType type, long key) {
+        // All ticks share a bucket, because they are searched by range.
+        return HashCommon.murmurHash3((type == IndexType.TIME ? 0 : key) * (TYPE_MASK + 1) + type.ordinal());
+    }
+
+    private static long getFilterMask(long hash) {
+        return 1L << (Integer.SIZE | hash) | 1L << (Integer.SIZE | hash >>> Byte.SIZE);
     }
 }

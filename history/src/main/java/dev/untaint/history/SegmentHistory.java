@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The owner thread appends, expires, captures checkpoints and closes. Any thread may read, without a lock. Only
  * checkpoints survive a crash: the Raft log replays the rest into a new working directory.
  *
- * <p>Unsealed records take at most about 170 MiB of heap. {@link #getProblem} reports a backlog of half of that. At the
+ * <p>Unsealed records take at most about 180 MiB of heap. {@link #getProblem} reports a backlog of half of that. At the
  * limit, {@link #append} writes to the disk itself, and throws {@link UncheckedIOException} if that fails, after which
  * the history must be closed.
  */

@@ -24,6 +24,7 @@ final class SegmentReader implements HistoryReader {
     private final Catalog catalog;
     private final Lookup lookup = new Lookup();
     private final RecordView view = new RecordView();
+    private final @Nullable FrameSource[] prefetchSources = new FrameSource[PREFETCH_COUNT];
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
@@ -56,6 +57,60 @@ final class SegmentReader implements HistoryReader {
                 Math.max(fromOffset, catalog.getStartOffset()),
                 toOffset,
                 offsets);
+    }
+
+    @Override
+    public void findRequestWrites(
+            long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
+        lookup.setBatchResult(offsets, foundIds);
+        lookup.type = IndexType.REQUEST;
+        lookup.fromOffset = Math.max(fromOffset, catalog.getStartOffset());
+        lookup.toOffset = Math.min(toOffset, catalog.getEndOffset());
+        int initialOffsetCount = offsets.size();
+        int initialIdCount = foundIds.size();
+        while (true) {
+            Version version = catalog.getVersion();
+            try {
+                version.findRequestWrites(requestIds, lookup);
+                return;
+            } catch (IllegalStateException error) {
+                catalog.requireNewVersion(version, error);
+                offsets.size(initialOffsetCount);
+                foundIds.size(initialIdCount);
+            }
+        }
+    }
+
+    @Override
+    public void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {
+        Version version = catalog.getVersion();
+        try {
+            for (int start = fromIndex; start < toIndex; start += PREFETCH_COUNT) {
+                touchFrames(version, offsets.elements(), start, Math.min(PREFETCH_COUNT, toIndex - start));
+            }
+        } catch (IllegalStateException error) {
+            catalog.requireNewVersion(version, error);
+        }
+    }
+
+    /** Java has no prefetch instruction, so the last loop is short enough for the processor to overlap its loads. */
+    private void touchFrames(Version version, long[] offsets, int start, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetchSources[index] = version.findFrameSource(offsets[start + index]);
+        }
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            FrameSource source = prefetchSources[index];
+            long offset = offsets[start + index];
+            if (source != null && offset + FIRST_COPY_BYTES <= source.getEndOffset()) {
+                sum += source.touchByte(offset)
+                        + source.touchByte(offset + FIRST_COPY_BYTES / 2)
+                        + source.touchByte(offset + FIRST_COPY_BYTES - 1);
+            }
+        }
+        lookup.touchedSum += sum;
+        // An idle reader must not keep a sealed memtable in the heap.
+        Arrays.fill(prefetchSources, 0, count, null);
     }
 
     /** Replaces the content of {@code offsets}, with expired records too unless they have been deleted. */

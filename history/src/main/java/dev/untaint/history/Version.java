@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +17,11 @@ final class Version {
     private final FrameSource[] frameSources;
     private final PostingSource[] postingSources;
 
+    /** The sources' start offsets, which a search reads without a virtual call. */
+    private final long[] frameOffsets;
+
+    private final long[] postingOffsets;
+
     /** {@code deletedTick} is the newest time tick whose posting has been deleted. */
     Version(List<HistoryFile> files, List<MemTable> memTables, long deletedTick) {
         this.files = files.stream()
@@ -27,6 +33,22 @@ final class Version {
                 .toArray(FrameSource[]::new);
         this.postingSources = Stream.concat(getFiles(IndexRun.class).stream(), memTables.stream())
                 .toArray(PostingSource[]::new);
+        this.frameOffsets = getStartOffsets(frameSources);
+        this.postingOffsets = getStartOffsets(postingSources);
+    }
+
+    private static long[] getStartOffsets(OffsetRange[] ranges) {
+        return Arrays.stream(ranges).mapToLong(OffsetRange::getStartOffset).toArray();
+    }
+
+    /** Returns the index of the last range that starts at or before {@code offset}, or 0. */
+    private static int findRange(long[] startOffsets, long offset) {
+        int low = 0;
+        for (int count = startOffsets.length; count > 1; count -= count / 2) {
+            // Arithmetic instead of a branch, which random offsets would mispredict.
+            low += (count / 2) & (int) ~((offset - startOffsets[low + count / 2]) >> (Long.SIZE - 1));
+        }
+        return low;
     }
 
     List<HistoryFile> getFiles() {
@@ -52,18 +74,23 @@ final class Version {
 
     /** Returns null if the frame has been deleted. */
     @Nullable FrameSource findFrameSource(long offset) {
-        FrameSource source = frameSources[OffsetRange.findRange(frameSources, offset)];
-        return source.getStartOffset() <= offset ? source : null;
+        return offset < frameOffsets[0] ? null : frameSources[findRange(frameOffsets, offset)];
     }
 
     void findPostings(Lookup lookup) {
-        int index = OffsetRange.findRange(postingSources, lookup.fromOffset);
-        for (; index < postingSources.length && !lookup.isFull(); index++) {
-            if (postingSources[index].getStartOffset() >= lookup.toOffset) {
-                return;
-            }
+        for (int index = findRange(postingOffsets, lookup.fromOffset); needsSource(index, lookup); index++) {
             postingSources[index].findPostings(lookup);
         }
+    }
+
+    void findRequestWrites(long[] requestIds, Lookup lookup) {
+        for (int index = findRange(postingOffsets, lookup.fromOffset); needsSource(index, lookup); index++) {
+            postingSources[index].findRequestWrites(requestIds, lookup);
+        }
+    }
+
+    private boolean needsSource(int index, Lookup lookup) {
+        return index < postingOffsets.length && postingOffsets[index] < lookup.toOffset && !lookup.isFull();
     }
 
     /** Returns the offset of the first record of {@code tick} or later, at most {@code endOffset}; 0 if deleted. */

@@ -17,7 +17,9 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.StoreLayout;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -174,7 +176,44 @@ final class HistoryPair implements AutoCloseable {
                     .isEqualTo(offsets.getLong((int) model.findFirstOffset(timeMillis)));
             assertEqualLookups();
         }
+        assertEqualRequestWrites(0, Long.MAX_VALUE, 1);
+        assertEqualRequestWrites(0, Long.MAX_VALUE, 30);
+        assertEqualRequestWrites(random.nextLong(offsets.topLong() + 1), random.nextLong(offsets.topLong() + 1), 3);
         assertEqualStores();
+    }
+
+    /** Looks up one in {@code sampleInterval} of the request ids, with their neighbours, which are mostly absent. */
+    private void assertEqualRequestWrites(long from, long to, int sampleInterval) {
+        LongSortedSet requestIds = new LongAVLTreeSet(new long[] {1, Long.MAX_VALUE});
+        model.scan(0, Long.MAX_VALUE, stored -> {
+            if (stored.record() instanceof StreamRecord.Step step && random.nextInt(sampleInterval) == 0) {
+                requestIds.add(step.request().id());
+                requestIds.add(step.request().id() + 1);
+            }
+            return true;
+        });
+        HistoryReader reader = actual.createReader();
+        LongArrayList found = new LongArrayList();
+        LongArrayList foundIds = new LongArrayList();
+        reader.findRequestWrites(requestIds.toLongArray(), from, to, found, foundIds);
+        reader.prefetch(found, 0, found.size());
+        LongArrayList expected = new LongArrayList();
+        LongArrayList expectedIds = new LongArrayList();
+        model.createReader()
+                .findRequestWrites(
+                        requestIds.toLongArray(), toModelOffset(from), toModelOffset(to), expected, expectedIds);
+        expected.replaceAll((long offset) -> offsets.getLong((int) offset));
+        assertThat(groupOffsetsById(found, foundIds)).isEqualTo(groupOffsetsById(expected, expectedIds));
+    }
+
+    private static Map<Long, List<Long>> groupOffsetsById(LongArrayList foundOffsets, LongArrayList foundIds) {
+        Map<Long, List<Long>> offsetsById = new TreeMap<>();
+        for (int index = 0; index < foundOffsets.size(); index++) {
+            offsetsById
+                    .computeIfAbsent(foundIds.getLong(index), _ -> new ArrayList<>())
+                    .add(foundOffsets.getLong(index));
+        }
+        return offsetsById;
     }
 
     void assertEqualStores() {

@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up and reads records of a {@link History} without allocation. One thread uses it at a time. */
 public interface HistoryReader {
+    /** This many records stay in a core's own cache until they are read. */
+    int PREFETCH_COUNT = 64;
+
     /**
-     * Adds the first {@code maxCount} offsets of a term to {@code offsets}, in increasing order. Lookups of request ids
-     * are fastest in increasing order of id.
+     * Adds the first {@code maxCount} offsets of a term to {@code offsets}, in increasing order.
      *
      * @param writesOnly omits records for which {@link RecordIndexer#isWrite} is false, without reading them
      */
@@ -22,6 +24,38 @@ public interface HistoryReader {
             long toOffset,
             int maxCount,
             LongArrayList offsets);
+
+    /**
+     * Looks up the writes of many requests in {@link Index#REQUEST}, which is much faster than one at a time. Each
+     * result adds its offset to {@code offsets}, and its id to {@code foundIds}. The offsets of one id are in
+     * increasing order, but the results of different ids may be interleaved.
+     *
+     * @param requestIds in strictly increasing order
+     */
+    default void findRequestWrites(
+            long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
+        for (long requestId : requestIds) {
+            int initialSize = offsets.size();
+            long term = Terms.ofRequest(requestId);
+            findOffsets(Index.REQUEST, term, true, fromOffset, toOffset, Integer.MAX_VALUE, offsets);
+            for (int index = initialSize; index < offsets.size(); index++) {
+                foundIds.add(requestId);
+            }
+        }
+    }
+
+    /**
+     * Announces reads of the elements of {@code offsets} from {@code fromIndex} to {@code toIndex}, so that their cache
+     * misses overlap. It changes no result. The range should have at most {@link #PREFETCH_COUNT} elements.
+     */
+    default void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {}
+
+    /** Prefetches for a loop over all of {@code offsets}, before it reads the one at {@code index}. */
+    default void prefetchFrom(LongArrayList offsets, int index) {
+        if (index % PREFETCH_COUNT == 0) {
+            prefetch(offsets, index, Math.min(offsets.size(), index + PREFETCH_COUNT));
+        }
+    }
 
     /** Returns the record at an offset from a lookup, valid until the next read, or null if it has expired since. */
     @Nullable RecordView read(long offset);

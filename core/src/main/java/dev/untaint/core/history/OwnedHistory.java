@@ -6,7 +6,6 @@ import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * only the keys that its shard owns. All other records look as if they had expired. So the whole history of a key is
  * on its present owner, and readers need not know of moves or splits. Immutable and thread-safe.
  */
-public final class OwnedHistory implements History {
-    private final History history;
+public final class OwnedHistory extends ForwardingHistory {
     private final Topology topology;
 
     /** The streams that differ from {@link StoredStream#createOriginal}. A null value hides an original. */
@@ -30,7 +28,7 @@ public final class OwnedHistory implements History {
     /** {@code streams} has each stream that was ever copied, moved away or split. {@code isHeld} tests shard ids. */
     public OwnedHistory(
             History history, Topology topology, Collection<StoredStream> streams, Predicate<Integer> isHeld) {
-        this.history = history;
+        super(history);
         this.topology = topology;
         for (StoredStream stream : streams) {
             streamsById.put(stream.shardId(), null);
@@ -40,39 +38,24 @@ public final class OwnedHistory implements History {
     }
 
     @Override
-    public long getStartOffset() {
-        return history.getStartOffset();
-    }
-
-    @Override
-    public long getEndOffset() {
-        return history.getEndOffset();
-    }
-
-    @Override
-    public long findFirstOffset(long timeMillis) {
-        return history.findFirstOffset(timeMillis);
-    }
-
-    @Override
     public void scan(long fromOffset, long toOffset, Predicate<StoredRecord> visitor) {
-        history.scan(fromOffset, toOffset, stored -> visitIfOwned(stored, visitor));
+        super.scan(fromOffset, toOffset, stored -> visitIfOwned(stored, visitor));
     }
 
     @Override
     public void scanQueryBatches(long fromOffset, long toOffset, Predicate<StoredRecord> visitor) {
-        history.scanQueryBatches(fromOffset, toOffset, stored -> visitIfOwned(stored, visitor));
+        super.scanQueryBatches(fromOffset, toOffset, stored -> visitIfOwned(stored, visitor));
     }
 
     @Override
     public HistoryReader createReader() {
-        return new Reader(history.createReader());
+        return new Reader(super.createReader());
     }
 
     /** A page has all records that the store needs, and may have entries of keys that the shard has given up. */
     @Override
     public StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
-        return history.fetch(streamIdsByShard.getOrDefault(shardId, shardId), afterPosition, baseCursor, maxBytes);
+        return super.fetch(streamIdsByShard.getOrDefault(shardId, shardId), afterPosition, baseCursor, maxBytes);
     }
 
     private boolean isOriginal(int streamId) {
@@ -103,30 +86,17 @@ public final class OwnedHistory implements History {
                 || visitor.test(new StoredRecord(stored.offset(), stream.shardId(), stored.position(), record));
     }
 
-    private final class Reader implements HistoryReader {
-        private final HistoryReader reader;
+    private final class Reader extends ForwardingReader {
         private int shardId;
 
         Reader(HistoryReader reader) {
-            this.reader = reader;
-        }
-
-        @Override
-        public void findOffsets(
-                Index index,
-                long term,
-                boolean writesOnly,
-                long fromOffset,
-                long toOffset,
-                int maxCount,
-                LongArrayList offsets) {
-            reader.findOffsets(index, term, writesOnly, fromOffset, toOffset, maxCount, offsets);
+            super(reader);
         }
 
         @Override
         public @Nullable RecordView read(long offset) {
-            RecordView record = reader.read(offset);
-            shardId = reader.getShardId();
+            RecordView record = super.read(offset);
+            shardId = super.getShardId();
             if (record == null || isOriginal(shardId)) {
                 return record;
             }
@@ -143,11 +113,6 @@ public final class OwnedHistory implements History {
         @Override
         public int getShardId() {
             return shardId;
-        }
-
-        @Override
-        public long getPosition() {
-            return reader.getPosition();
         }
     }
 }

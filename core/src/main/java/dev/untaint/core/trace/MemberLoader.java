@@ -1,7 +1,6 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.history.HistoryReader;
-import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
@@ -101,6 +100,7 @@ final class MemberLoader {
         private final TraceContext context;
         private final HistoryReader reader;
         private final LongArrayList offsets = new LongArrayList();
+        private final LongArrayList foundIds = new LongArrayList();
 
         Task(TraceContext context) {
             this.context = context;
@@ -109,14 +109,13 @@ final class MemberLoader {
 
         void loadMembers(long[] requestIds, int from, int to) {
             long fromOffset = context.history.findFirstOffset(Ids.getTimeMillis(requestIds[from]));
-            for (int index = from; index < to; index++) {
-                long term = Terms.ofRequest(requestIds[index]);
-                offsets.clear();
-                reader.findOffsets(
-                        Index.REQUEST, term, true, fromOffset, context.endOffset, Integer.MAX_VALUE, offsets);
-                for (int element = 0; element < offsets.size(); element++) {
-                    loadStep(offsets.getLong(element), requestIds[index]);
-                }
+            offsets.clear();
+            foundIds.clear();
+            reader.findRequestWrites(
+                    Arrays.copyOfRange(requestIds, from, to), fromOffset, context.endOffset, offsets, foundIds);
+            for (int index = 0; index < offsets.size(); index++) {
+                reader.prefetchFrom(offsets, index);
+                loadStep(offsets.getLong(index), foundIds.getLong(index));
             }
         }
 

@@ -1,9 +1,10 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.history.ForwardingHistory;
+import dev.untaint.core.history.ForwardingReader;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
-import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,53 +13,38 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the lookups and record reads of a tracer, so that tests bound its cost without a clock. */
-final class CountingHistory implements History {
-    private final History history;
+final class CountingHistory extends ForwardingHistory {
     private final AtomicLong accessCount;
 
     CountingHistory(History history, AtomicLong accessCount) {
-        this.history = history;
+        super(history);
         this.accessCount = accessCount;
-    }
-
-    @Override
-    public long getStartOffset() {
-        return history.getStartOffset();
-    }
-
-    @Override
-    public long getEndOffset() {
-        return history.getEndOffset();
     }
 
     /** Returns the weakest valid bound, because the memory history searches linearly. */
     @Override
     public long findFirstOffset(long timeMillis) {
-        return history.getEndOffset() < 2_000 ? history.findFirstOffset(timeMillis) : 0;
+        return getEndOffset() < 2_000 ? super.findFirstOffset(timeMillis) : 0;
     }
 
     @Override
     public void scan(long fromOffset, long toOffset, Predicate<StoredRecord> visitor) {
-        history.scan(fromOffset, toOffset, stored -> {
+        super.scan(fromOffset, toOffset, stored -> {
             accessCount.incrementAndGet();
             return visitor.test(stored);
         });
     }
 
     @Override
-    public void scanQueryBatches(long fromOffset, long toOffset, Predicate<StoredRecord> visitor) {
-        history.scanQueryBatches(fromOffset, toOffset, visitor);
-    }
-
-    @Override
-    public StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
-        return history.fetch(shardId, afterPosition, baseCursor, maxBytes);
-    }
-
-    @Override
     public HistoryReader createReader() {
-        HistoryReader reader = history.createReader();
-        return new HistoryReader() {
+        return new ForwardingReader(super.createReader()) {
+            @Override
+            public void findRequestWrites(
+                    long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
+                accessCount.addAndGet(requestIds.length);
+                super.findRequestWrites(requestIds, fromOffset, toOffset, offsets, foundIds);
+            }
+
             @Override
             public void findOffsets(
                     Index index,
@@ -69,23 +55,13 @@ final class CountingHistory implements History {
                     int maxCount,
                     LongArrayList offsets) {
                 accessCount.incrementAndGet();
-                reader.findOffsets(index, term, writesOnly, fromOffset, toOffset, maxCount, offsets);
+                super.findOffsets(index, term, writesOnly, fromOffset, toOffset, maxCount, offsets);
             }
 
             @Override
             public @Nullable RecordView read(long offset) {
                 accessCount.incrementAndGet();
-                return reader.read(offset);
-            }
-
-            @Override
-            public int getShardId() {
-                return reader.getShardId();
-            }
-
-            @Override
-            public long getPosition() {
-                return reader.getPosition();
+                return super.read(offset);
             }
         };
     }

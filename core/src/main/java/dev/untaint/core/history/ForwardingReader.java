@@ -1,0 +1,52 @@
+package dev.untaint.core.history;
+
+import dev.untaint.core.record.RecordView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Forwards lookups and reads to another reader, for subclasses that change a few. One thread uses it at a time. */
+public abstract class ForwardingReader implements HistoryReader {
+    private final HistoryReader delegate;
+
+    protected ForwardingReader(HistoryReader delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public void findOffsets(
+            Index index,
+            long term,
+            boolean writesOnly,
+            long fromOffset,
+            long toOffset,
+            int maxCount,
+            LongArrayList offsets) {
+        delegate.findOffsets(index, term, writesOnly, fromOffset, toOffset, maxCount, offsets);
+    }
+
+    @Override
+    public void findRequestWrites(
+            long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
+        delegate.findRequestWrites(requestIds, fromOffset, toOffset, offsets, foundIds);
+    }
+
+    @Override
+    public void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {
+        delegate.prefetch(offsets, fromIndex, toIndex);
+    }
+
+    @Override
+    public @Nullable RecordView read(long offset) {
+        return delegate.read(offset);
+    }
+
+    @Override
+    public int getShardId() {
+        return delegate.getShardId();
+    }
+
+    @Override
+    public long getPosition() {
+        return delegate.getPosition();
+    }
+}
