@@ -21,10 +21,14 @@ import java.util.Objects;
  * <pre>
  * AppendBenchmark CLUSTER_FILE GROUP COMMAND_COUNT FORGED_COUNT
  * </pre>
+ *
+ * <p>The system property {@code older} adds that many commands before the attack, on fields that the plan never
+ * touches. They are timed too. With them, each group of a larger cluster appends as much as one of a smaller cluster.
  */
 public final class AppendBenchmark {
     private static final int ARGUMENT_COUNT = 4;
     private static final int BATCH_BYTES = 16 << 10;
+    private static final long OLDER_COUNT = Long.getLong("older", 0);
 
     private final List<Batch> batches = new ArrayList<>();
     private final Map<Integer, ByteWriter> buffers = new HashMap<>();
@@ -64,6 +68,7 @@ public final class AppendBenchmark {
                 endBatch(shardId, buffer);
             }
         });
+        history.appendUntouchedSettlements(OLDER_COUNT);
         history.appendAttack(forgedCount);
         history.appendSettlements(commandCount);
         buffers.forEach(this::endBatch);

@@ -75,6 +75,16 @@ final class SyntheticHistory {
                 Ids.START_MILLIS + 1_000 + index / COMMANDS_PER_MILLI, 0, false, (int) (index % COMMANDS_PER_MILLI));
     }
 
+    /** Appends settlements on keys that no repair touches. */
+    void appendUntouchedSettlements(long count) {
+        for (long index = 1; index <= count; index++) {
+            addSettlement(extraRandom, "other-");
+            if (index % COMMANDS_PER_APPEND == 0 || index == count) {
+                flush();
+            }
+        }
+    }
+
     void appendAttack(int forgedCount) {
         for (int seller = 0; seller < forgedCount; seller++) {
             addStep(
