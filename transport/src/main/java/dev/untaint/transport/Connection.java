@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    /** Only a connection that has carried this many call messages gets a ring, so a quiet one takes no shared memory. */
+    /** A connection gets a ring after this many call messages, so a quiet one takes no shared memory. */
     private static final int CALL_MESSAGES_BEFORE_RING = 32;
 
     private final Transport transport;
@@ -249,8 +249,7 @@ final class Connection extends ByteToMessageDecoder {
         if (outboundRing != null || !transport.canShareMemory(channel)) {
             throw new ProtocolViolationException("a ring offer on a connection that has a ring or cannot have one");
         }
-        outboundRing = OutboundRing.open(
-                transport.getSharedFiles(Objects.requireNonNull(peer).getNodeId()), offer);
+        outboundRing = OutboundRing.open(offer);
     }
 
     private void readRing() {

@@ -3,7 +3,6 @@ package dev.untaint.transport;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,11 +14,11 @@ import org.slf4j.LoggerFactory;
  * <p>A ring belongs to one connection, which still detects failures, wakes a blocked reader, and carries the messages
  * that do not fit. Connections beyond {@link ReadyFlags#RING_COUNT} get no ring.
  */
+@SuppressWarnings("MustBeClosedChecker") // Each arena is closed by its owner's close method.
 final class InboundRings implements PolledInput {
     private static final Logger LOG = LoggerFactory.getLogger(InboundRings.class);
 
-    private final SharedFiles files;
-    private final long flagsFileId = ThreadLocalRandom.current().nextLong();
+    private final long flagsFileId = SharedFiles.createFileId();
     private final @Nullable Ring[] rings = new Ring[ReadyFlags.RING_COUNT];
     private @Nullable Arena flagsArena;
     /** Created with the first ring. */
@@ -27,10 +26,6 @@ final class InboundRings implements PolledInput {
 
     private boolean wakeUpRequested;
     private boolean failureLogged;
-
-    InboundRings(SharedFiles files) {
-        this.files = files;
-    }
 
     /** Returns a new ring for {@code connection}, or null if there is no free index or no memory. */
     @Nullable Ring createRing(Connection connection) {
@@ -41,7 +36,7 @@ final class InboundRings implements PolledInput {
         Arena arena = Arena.ofConfined();
         try {
             createFlags();
-            var offer = new RingOffer(flagsFileId, ThreadLocalRandom.current().nextLong(), ringIndex);
+            var offer = new RingOffer(flagsFileId, SharedFiles.createFileId(), ringIndex);
             rings[ringIndex] = new Ring(connection, offer, arena);
             return rings[ringIndex];
         } catch (IOException e) {
@@ -92,7 +87,7 @@ final class InboundRings implements PolledInput {
         if (flagsArena != null) {
             flagsArena.close();
             flagsArena = null;
-            files.delete(flagsFileId);
+            SharedFiles.delete(flagsFileId);
         }
     }
 
@@ -101,8 +96,8 @@ final class InboundRings implements PolledInput {
             flagsArena = Arena.ofConfined();
         }
         if (flags == null) {
-            files.deleteAll();
-            flags = new ReadyFlags(files.create(flagsFileId, ReadyFlags.SEGMENT_BYTES, flagsArena));
+            SharedFiles.deleteOrphans();
+            flags = new ReadyFlags(SharedFiles.create(flagsFileId, ReadyFlags.SEGMENT_BYTES, flagsArena));
         }
     }
 
@@ -118,7 +113,7 @@ final class InboundRings implements PolledInput {
             this.connection = connection;
             this.offer = offer;
             this.arena = arena;
-            messages = new MessageRing(files.create(offer.ringFileId(), MessageRing.SEGMENT_BYTES, arena));
+            messages = new MessageRing(SharedFiles.create(offer.ringFileId(), MessageRing.SEGMENT_BYTES, arena));
         }
 
         RingOffer getOffer() {
@@ -145,7 +140,7 @@ final class InboundRings implements PolledInput {
             closed = true;
             rings[offer.ringIndex()] = null;
             arena.close();
-            files.delete(offer.ringFileId());
+            SharedFiles.delete(offer.ringFileId());
         }
     }
 }

@@ -9,16 +9,16 @@ import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a ring buffer in shared memory, with one writing and one reading process. Each end is confined to its event
- * loop. Neither ever waits for the other, and a writer that crashes leaves no partial message.
+ * One end of a ring buffer in shared memory, with one writing and one reading process. Each end is confined to its
+ * event loop. Neither ever waits for the other, and a writer that crashes leaves no partial message.
  *
  * <pre>
  * | entries: {@value #CAPACITY_BYTES} bytes | read position: int64 |
  * entry: | length: int32 | message, padded to 4 bytes |
  * </pre>
  *
- * <p>A length of 0 follows the last entry, and {@link #WRAP} continues at offset 0. So there is no shared write position,
- * and a message touches only its own cache lines.
+ * <p>A length of 0 follows the last entry, and {@link #WRAP} continues at offset 0. So there is no shared write
+ * position, and a message touches only its own cache lines.
  */
 final class MessageRing {
     static final int CAPACITY_BYTES = 16 << 10;
@@ -43,7 +43,7 @@ final class MessageRing {
         this.segment = segment;
     }
 
-    /** Writes a message of at least one byte. Returns false if it exceeds {@link #MAX_MESSAGE_BYTES} or the free space. */
+    /** Writes a non-empty message. Returns false if it exceeds {@link #MAX_MESSAGE_BYTES} or the free space. */
     boolean tryWrite(byte[] message, int length) {
         if (length > MAX_MESSAGE_BYTES) {
             return false;

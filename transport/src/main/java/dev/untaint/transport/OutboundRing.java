@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The writing end of a ring that a peer has offered. Confined to the event loop. */
+@SuppressWarnings("MustBeClosedChecker") // Each arena is closed by its owner's close method.
 final class OutboundRing {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundRing.class);
 
@@ -16,22 +17,22 @@ final class OutboundRing {
     private final int ringIndex;
     private boolean hasUnsignaledMessages;
 
-    private OutboundRing(SharedFiles peerFiles, RingOffer offer, Arena arena) throws IOException {
+    private OutboundRing(RingOffer offer, Arena arena) throws IOException {
         this.arena = arena;
-        ring = new MessageRing(peerFiles.open(offer.ringFileId(), MessageRing.SEGMENT_BYTES, arena));
-        flags = new ReadyFlags(peerFiles.open(offer.flagsFileId(), ReadyFlags.SEGMENT_BYTES, arena));
+        ring = new MessageRing(SharedFiles.open(offer.ringFileId(), MessageRing.SEGMENT_BYTES, arena));
+        flags = new ReadyFlags(SharedFiles.open(offer.flagsFileId(), ReadyFlags.SEGMENT_BYTES, arena));
         ringIndex = offer.ringIndex();
-        peerFiles.delete(offer.ringFileId());
+        SharedFiles.delete(offer.ringFileId());
     }
 
     /** Returns null if the files cannot be mapped, as when the peer has exited or runs as another user. */
-    static @Nullable OutboundRing open(SharedFiles peerFiles, RingOffer offer) {
+    static @Nullable OutboundRing open(RingOffer offer) {
         Arena arena = Arena.ofConfined();
         try {
-            return new OutboundRing(peerFiles, offer, arena);
+            return new OutboundRing(offer, arena);
         } catch (IOException e) {
             arena.close();
-            LOG.debug("Cannot map the ring of {}", peerFiles.nodeName(), e);
+            LOG.debug("Cannot map the files of {}", offer, e);
             return null;
         }
     }

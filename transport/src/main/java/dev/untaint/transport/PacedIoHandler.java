@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Adds a {@link TurnPacer} and a {@link PolledInput} to Netty's polling. Only {@link #wakeup} is called off the event loop. */
+/** Adds a {@link TurnPacer} and a {@link PolledInput} to Netty's polling. Only {@link #wakeup} is thread-safe. */
 final class PacedIoHandler implements IoHandler {
     private static final IoHandlerContext NON_BLOCKING = new IoHandlerContext() {
         @Override

@@ -13,8 +13,8 @@ import java.lang.invoke.VarHandle;
  * | reader is blocked: int64 | one bit per ring: {@value #WORD_COUNT} x int64 |
  * </pre>
  *
- * <p>The reader sets its flag and then reads the bits; a writer sets its bit and then reads the flag. So at least one of
- * them sees the other. If a writer crashes before it has woken the reader, the reader's next timer does.
+ * <p>The reader sets its flag and then reads the bits; a writer sets its bit and then reads the flag. So at least one
+ * of them sees the other. If a writer crashes before it has woken the reader, the reader's next timer does.
  */
 final class ReadyFlags {
     static final int WORD_COUNT = 4;

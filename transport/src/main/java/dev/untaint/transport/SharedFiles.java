@@ -9,28 +9,39 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The shared memory files that one node creates, each named by a random id. Only their owner's user may open them.
+ * Files of shared memory, which only their creator's user may open. Thread-safe.
  *
- * @param nodeName unique among the nodes of all clusters on the host
+ * <p>A file's id is its creator's process id, followed by 32 random bits.
  */
-record SharedFiles(String nodeName) {
+final class SharedFiles {
     static final Path DIRECTORY = Path.of("/dev/shm");
 
+    private static final String PREFIX = "untaint-";
+    private static final Pattern NAME = Pattern.compile(PREFIX + "\\p{XDigit}{16}");
     private static final Logger LOG = LoggerFactory.getLogger(SharedFiles.class);
 
-    /** Creates a file of zeros. They are written, so a full file system fails here and not at a later memory access. */
-    MemorySegment create(long fileId, int byteCount, Arena arena) throws IOException {
+    private SharedFiles() {}
+
+    static long createFileId() {
+        return ProcessHandle.current().pid() << Integer.SIZE
+                | Integer.toUnsignedLong(ThreadLocalRandom.current().nextInt());
+    }
+
+    /** Creates a file of zeros. They are written, so a full file system fails here and not at a memory access. */
+    static MemorySegment create(long fileId, int byteCount, Arena arena) throws IOException {
         var permissions = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
         try (FileChannel file = FileChannel.open(getPath(fileId), Set.of(CREATE_NEW, READ, WRITE), permissions)) {
             Channels.newOutputStream(file).write(new byte[byteCount]);
@@ -41,7 +52,7 @@ record SharedFiles(String nodeName) {
         }
     }
 
-    MemorySegment open(long fileId, int byteCount, Arena arena) throws IOException {
+    static MemorySegment open(long fileId, int byteCount, Arena arena) throws IOException {
         Path path = getPath(fileId);
         try (FileChannel file = FileChannel.open(path, READ, WRITE, LinkOption.NOFOLLOW_LINKS)) {
             if (file.size() != byteCount) {
@@ -52,7 +63,7 @@ record SharedFiles(String nodeName) {
     }
 
     /** Existing mappings stay valid. */
-    void delete(long fileId) {
+    static void delete(long fileId) {
         try {
             Files.deleteIfExists(getPath(fileId));
         } catch (IOException e) {
@@ -60,16 +71,29 @@ record SharedFiles(String nodeName) {
         }
     }
 
-    /** Deletes the files that a killed process of this node has left. */
-    void deleteAll() throws IOException {
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(DIRECTORY, nodeName + "-*")) {
-            for (Path path : paths) {
-                Files.deleteIfExists(path);
+    /** Deletes the files that killed processes have left. */
+    static void deleteOrphans() throws IOException {
+        for (long fileId : listFileIds()) {
+            if (ProcessHandle.of(getProcessId(fileId)).isEmpty()) {
+                delete(fileId);
             }
         }
     }
 
-    private Path getPath(long fileId) {
-        return DIRECTORY.resolve(nodeName + "-" + HexFormat.of().toHexDigits(fileId));
+    static long[] listFileIds() throws IOException {
+        try (Stream<Path> paths = Files.list(DIRECTORY)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .filter(NAME.asMatchPredicate())
+                    .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, PREFIX.length(), name.length()))
+                    .toArray();
+        }
+    }
+
+    static long getProcessId(long fileId) {
+        return fileId >>> Integer.SIZE;
+    }
+
+    private static Path getPath(long fileId) {
+        return DIRECTORY.resolve(PREFIX + HexFormat.of().toHexDigits(fileId));
     }
 }

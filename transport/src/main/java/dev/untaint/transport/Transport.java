@@ -52,7 +52,7 @@ public final class Transport implements Network, AutoCloseable {
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Peer> unflushedPeers = new ArrayDeque<>();
     private final Runnable flushTask = this::flush;
-    private final InboundRings inboundRings;
+    private final InboundRings inboundRings = new InboundRings();
     private ByteWriter encoder = new ByteWriter();
     private long handshakeCount;
     private @Nullable TransportSecurity security;
@@ -68,7 +68,6 @@ public final class Transport implements Network, AutoCloseable {
         this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
-        inboundRings = new InboundRings(getSharedFiles(nodeId));
     }
 
     /**
@@ -154,10 +153,6 @@ public final class Transport implements Network, AutoCloseable {
 
     InboundRings getInboundRings() {
         return inboundRings;
-    }
-
-    SharedFiles getSharedFiles(int ownerNodeId) {
-        return new SharedFiles(getHostWideName(clusterFile.get(), ownerNodeId));
     }
 
     /** With TLS, nodes do not trust each other, so none may write to another's memory. */
@@ -252,14 +247,10 @@ public final class Transport implements Network, AutoCloseable {
                 : cluster.getAddress(peerNodeId);
     }
 
-    /** The name is in the abstract namespace, so it leaves no file behind. */
+    /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */
     private static DomainSocketAddress getUnixAddress(ClusterFile cluster, int nodeId) {
-        return new DomainSocketAddress("\0" + getHostWideName(cluster, nodeId));
-    }
-
-    /** The cluster id is hashed, since it may be of any length. */
-    private static String getHostWideName(ClusterFile cluster, int nodeId) {
-        return "untaint-" + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-" + nodeId;
+        return new DomainSocketAddress("\0untaint-"
+                + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-" + nodeId);
     }
 
     private ByteWriter encode(Message message) {

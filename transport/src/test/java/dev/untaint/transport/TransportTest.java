@@ -18,11 +18,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -234,7 +233,18 @@ class TransportTest {
         assertThat(receiver.receivedIds).containsExactly(7L);
         startedNodes.remove(receiver);
         receiver.close();
-        assertThat(countSharedFiles(receiver)).isZero();
+        assertThat(countSharedFiles()).isZero();
+    }
+
+    @Test
+    void deletesFilesOfEndedProcesses() throws IOException {
+        long orphanId = (long) Integer.MAX_VALUE << Integer.SIZE
+                | ProcessHandle.current().pid();
+        SharedFiles.create(orphanId, 1, Arena.ofAuto());
+
+        startNodesWithRing();
+
+        assertThat(SharedFiles.listFileIds()).doesNotContain(orphanId);
     }
 
     @Test
@@ -269,18 +279,16 @@ class TransportTest {
         for (long id = 0; id < 100; id++) {
             sender.sendCall(1, id, 0);
         }
-        await().until(() -> receiver.receivedIds.size() == 100 && countSharedFiles(receiver) == 1);
+        await().until(() -> receiver.receivedIds.size() == 100 && countSharedFiles() == 1);
         receiver.receivedIds.clear();
         return List.of(sender, receiver);
     }
 
-    private static long countSharedFiles(TestNode node) throws IOException {
-        String prefix =
-                node.transport.getSharedFiles(node.transport.getNodeId()).nodeName() + "-";
-        try (Stream<Path> paths = Files.list(SharedFiles.DIRECTORY)) {
-            return paths.filter(path -> path.getFileName().toString().startsWith(prefix))
-                    .count();
-        }
+    private static long countSharedFiles() throws IOException {
+        return LongStream.of(SharedFiles.listFileIds())
+                .filter(fileId -> SharedFiles.getProcessId(fileId)
+                        == ProcessHandle.current().pid())
+                .count();
     }
 
     private TestNode startNode(int nodeId, TransportOptions options) {

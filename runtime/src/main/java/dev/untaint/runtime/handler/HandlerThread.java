@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * One call's virtual thread, which turns the shard's steps into straight-line code.
  *
  * <p>The event loop hands over a step and wakes the thread. The thread uses the step alone, and parks until the next.
- * If the step has ended when the wake-up returns, {@link #resume} ends it at once, while its data is in the CPU's cache.
- * Otherwise the thread posts the end to the loop. {@link #resume} and {@link #abort} belong to the loop, the rest to the handler.
+ * If the step has ended when the wake-up returns, {@link #resume} ends it at once, while its data is still cached.
+ * Otherwise the thread posts the end to the loop. {@link #resume} and {@link #abort} belong to the loop, the
+ * rest to the handler.
  */
 final class HandlerThread implements Execution {
     /** Later steps end in a task of their own, so a handler that loops over calls cannot keep the loop from its I/O. */

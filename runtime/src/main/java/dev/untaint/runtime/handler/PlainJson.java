@@ -95,7 +95,7 @@ final class PlainJson {
 
     private @Nullable Object readValue(PlainType type) throws Throwable {
         return switch (type.kind) {
-            case INT -> readLong() instanceof Long number && number == number.intValue() ? number.intValue() : null;
+            case INT -> readInt();
             case LONG -> readLong();
             case BOOLEAN -> skipBytes(TRUE) ? Boolean.TRUE : skipBytes(FALSE) ? Boolean.FALSE : null;
             case STRING -> readString();
@@ -113,6 +113,11 @@ final class PlainJson {
             }
         }
         return skipByte('}') ? type.createRecord(components) : null;
+    }
+
+    private @Nullable Integer readInt() {
+        Long number = readLong();
+        return number != null && number == number.intValue() ? number.intValue() : null;
     }
 
     private @Nullable Long readLong() {
