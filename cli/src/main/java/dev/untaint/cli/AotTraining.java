@@ -8,7 +8,10 @@ import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +26,10 @@ final class AotTraining {
               {"op": "call", "service": "s1", "key": "k", "ops": [{"op": "at_least", "field": "a", "value": 0}]},
               {"op": "send", "service": "s1", "key": "k", "ops": [{"op": "delete", "field": "a"}]},
               {"op": "emit", "type": "reservation", "payload": 1}]}
+            """;
+
+    private static final String SLEEPING_SCRIPT = """
+            {"ops": [{"op": "get", "field": "a"}, {"op": "sleep", "ms": 2000}, {"op": "get", "field": "a"}]}
             """;
 
     private AotTraining() {}
@@ -44,7 +51,13 @@ final class AotTraining {
             client.callWithJson("user", "s0", "k", "query", "{\"ops\": [{\"op\": \"get\", \"field\": \"a\"}]}");
             Main.createCommandLine().execute("cluster", "status", directoryOption);
             Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=attacker");
-            Main.createCommandLine().execute("repair", "apply", directoryOption, "1");
+            // These straddle the activation, so that no class of a lookup or a restart is loaded during a real hold.
+            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (String handler : List.of("command", "query")) {
+                    var _ = executor.submit(() -> client.callWithJson("user", "s0", "k", handler, SLEEPING_SCRIPT));
+                }
+                Main.createCommandLine().execute("repair", "apply", directoryOption, "1");
+            }
             Main.createCommandLine().execute("repair", "report", directoryOption, "1");
         }
         System.exit(0);

@@ -79,6 +79,17 @@ class PlantedBugTest {
     }
 
     @Test
+    void recentMembersThatMissOneBreakExactness() {
+        assertDetected(
+                "P2",
+                "LATE_STEP",
+                plantFilter(envelope -> envelope.message() instanceof StreamMessage.RecentMembers members
+                        ? envelope.withMessage(
+                                new StreamMessage.RecentMembers(members.epoch(), members.fromMillis(), new long[0]))
+                        : envelope));
+    }
+
+    @Test
     void repeatedCompensationBreaksExactlyOnce() {
         UnaryOperator<StreamRecord.Compensated> repeatChanges = record -> new StreamRecord.Compensated(
                 record.epoch(),

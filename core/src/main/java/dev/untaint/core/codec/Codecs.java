@@ -3,6 +3,9 @@ package dev.untaint.core.codec;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -35,6 +38,24 @@ public final class Codecs {
         return (Codec<T>) CACHE.get(type);
     }
 
+    /**
+     * Generates the codecs of the records {@code types}, and of the records within them, before their first use. Each
+     * takes milliseconds, which a repair's fence would otherwise spend once per message and hop.
+     */
+    public static void generateCodecs(Class<?>... types) {
+        ArrayDeque<Type> pending = new ArrayDeque<>(List.of(types));
+        for (Type type = pending.poll(); type != null; type = pending.poll()) {
+            if (type instanceof ParameterizedType list) {
+                pending.add(list.getActualTypeArguments()[0]);
+            } else if (type instanceof Class<?> record && getUntyped(record) instanceof RecordCodec codec) {
+                codec.getGenerated();
+                for (RecordComponent component : record.getRecordComponents()) {
+                    pending.add(component.getGenericType());
+                }
+            }
+        }
+    }
+
     public static <T> Codec<List<T>> createListCodec(Codec<T> element) {
         return new Functions<>(
                 (writer, values) -> {
@@ -60,7 +81,12 @@ public final class Codecs {
             return (Codec<Object>)
                     (Codec<?>) createListCodec(getComponentCodec(list.getAnnotatedActualTypeArguments()[0]));
         }
-        return (Codec<Object>) get((Class<?>) type.getType());
+        return getUntyped((Class<?>) type.getType());
+    }
+
+    @SuppressWarnings("unchecked")
+    static Codec<Object> getUntyped(Class<?> type) {
+        return (Codec<Object>) get(type);
     }
 
     private static Codec<?> createCodec(Class<?> type) {

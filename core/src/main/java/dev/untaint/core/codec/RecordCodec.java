@@ -48,7 +48,7 @@ final class RecordCodec implements Codec<Object> {
         }
     }
 
-    private Codec<Object> getGenerated() {
+    Codec<Object> getGenerated() {
         Codec<Object> codec = generated;
         if (codec == null) {
             codec = RecordCodecGenerator.generateCodec(type, components);

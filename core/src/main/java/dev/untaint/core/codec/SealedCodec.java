@@ -26,7 +26,7 @@ final class SealedCodec implements Codec<Object> {
             } else if (tag == null || variantsByTag[tag.value()] != null) {
                 throw new IllegalArgumentException(subtype + " needs a @Tag that is unique in " + type);
             } else {
-                Variant variant = new Variant(tag.value(), new RecordCodec(subtype));
+                Variant variant = new Variant(tag.value(), Codecs.getUntyped(subtype));
                 variantsByTag[tag.value()] = variant;
                 variantsByClass.put(subtype, variant);
             }

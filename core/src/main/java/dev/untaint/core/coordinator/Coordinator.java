@@ -1,6 +1,7 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 import dev.untaint.core.message.ControlMessage;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator implements ReplicatedStateMachine {
     /** What a repair is blocked on while the metadata group cannot commit. */
     public static final String METADATA_GROUP_NAME = "metadata group";
+
+    static {
+        // These are first used while commands are held.
+        Codecs.generateCodecs(MetadataCommand.Commit.class);
+    }
 
     private final LogNodeContext node;
     private final ReplicatedLog log;

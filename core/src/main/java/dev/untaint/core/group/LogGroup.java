@@ -2,6 +2,7 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.log.ReplicatedLog;
@@ -9,6 +10,7 @@ import dev.untaint.core.log.ReplicatedStateMachine;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +25,19 @@ import org.jspecify.annotations.Nullable;
  * term, and its successor rebuilds it from the state and from the shards' and the coordinator's repeated messages.
  */
 public final class LogGroup implements ReplicatedStateMachine {
+    static {
+        // These are first used while commands are held.
+        Codecs.generateCodecs(
+                GroupCommand.Prepare.class,
+                GroupCommand.Decide.class,
+                ControlMessage.Decision.class,
+                StreamMessage.Commit.class,
+                StreamMessage.RecentMembers.class,
+                StreamMessage.Lookup.class,
+                StreamMessage.LookupResult.class,
+                StreamRecord.Activation.class);
+    }
+
     private final LogNodeContext node;
     private final ReplicatedLog log;
     private final GroupState state;

@@ -22,6 +22,7 @@ final class RepairParticipant {
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
+    private final RecentMembersCache recentMembers;
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
     private GroupDirective directive = new GroupDirective(
             Stamp.ZERO, null, List.of(), 0, 0, LayoutState.INITIAL, ControlMessage.PolicyDirective.EMPTY);
@@ -41,6 +42,7 @@ final class RepairParticipant {
         this.term = term;
         this.sessions = sessions;
         this.expiry = new HistoryExpiry(term);
+        this.recentMembers = new RecentMembersCache(term);
     }
 
     /** Returns whether a repair is waiting for this group's shards. */
@@ -107,7 +109,7 @@ final class RepairParticipant {
             if (active) {
                 session.closeIfUnresponsive(fence);
             }
-            session.sendDirective(fence, feedEpoch, active);
+            session.sendDirective(fence, feedEpoch, active, recentMembers);
         }
         for (TraceRun run : runs.values()) {
             run.reconcile(sessions);

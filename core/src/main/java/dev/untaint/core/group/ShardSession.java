@@ -6,6 +6,7 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamMessage.ShardStatus;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of one shard's part in repairs: its directives, its status and its feed. It lasts for one term. */
@@ -94,7 +95,11 @@ final class ShardSession {
         }
     }
 
-    void sendDirective(@Nullable Stamp fence, int feedEpoch, boolean repairActive) {
+    void sendDirective(
+            @Nullable Stamp fence,
+            int feedEpoch,
+            boolean repairActive,
+            Supplier<StreamMessage.RecentMembers> recentMembers) {
         StreamState state = stream.getState();
         if (!state.open()) {
             return;
@@ -121,6 +126,9 @@ final class ShardSession {
                 || status.fence() != null
                 || status.loadedEpoch() < epoch
                 || status.policy().version() < term.state.getPolicy().version();
+        if (directive != null && directive.epoch() != epoch) {
+            term.node.send(shard.id(), recentMembers.get());
+        }
         if (fenceChanged
                 || directive == null
                 || directive.epoch() != epoch

@@ -165,6 +165,15 @@ public sealed interface StreamMessage extends Message {
     @Tag(12)
     record LookupResult(long lookupId, long[] undoneRequestIds) implements FromGroup {}
 
+    /**
+     * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after the
+     * selector's end. It is sent once, before the activation. A shard that lacks it sends a {@link Lookup} instead.
+     *
+     * @param memberIds sorted
+     */
+    @Tag(19)
+    record RecentMembers(int epoch, long fromMillis, long[] memberIds) implements FromGroup {}
+
     /** Stamps order only the directives with equally many {@code changes}, since each group has its own terms. */
     record ShardLayout(List<LayoutChange> changes, @Nullable KeyDrain drain) {
         public static final ShardLayout INITIAL = new ShardLayout(List.of(), null);

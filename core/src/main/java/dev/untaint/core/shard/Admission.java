@@ -117,19 +117,23 @@ final class Admission {
         } else if (session.policy.refusesCall(call)) {
             context.count(Counter.REQUESTS_CONTAINED);
             session.calls.abort(call, Outcome.PRINCIPAL_CONTAINED, "an administrator has contained the principal");
-        } else if (!call.query && session.repair.isHoldingCommands()) {
+        } else if (call.requiredEpoch > epoch || (!call.query && session.repair.isHoldingCommands())) {
             session.holds.beginHold(call, nowMillis);
             parked.add(call);
-        } else if (call.requiredEpoch > epoch || (!call.query && session.isBacklogFull())) {
+        } else if (!call.query && session.isBacklogFull()) {
             parked.add(call);
         } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
             lockKey(call, nowMillis);
         } else if (call.query) {
             session.calls.restartQuery(call, epoch);
         } else {
-            session.lookups.add(
-                    call.request, call.epoch, (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
+            startLookup(call);
         }
+    }
+
+    /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
+    private void startLookup(Call call) {
+        session.lookups.add(call.request, call.epoch, (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
     }
 
     private void onLookedUp(Call call, boolean undone, int lookupEpoch) {
@@ -153,7 +157,7 @@ final class Admission {
             parked.add(call);
         } else {
             key.locked = true;
-            session.holds.endHold(call, nowMillis);
+            session.holds.endHold(call);
             ActiveStep step = new ActiveStep(session, context, call, key, nowMillis);
             if (!call.query) {
                 commandSteps.add(step);

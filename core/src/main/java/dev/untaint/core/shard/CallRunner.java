@@ -195,8 +195,8 @@ final class CallRunner {
             Call next =
                     new Call(call.origin, call.request, Call.NO_EPOCH, "", call.key, call.handler, call.input, true);
             next.requiredEpoch = call.requiredEpoch;
-            next.pausedMillis = call.pausedMillis;
             remove(call);
+            next.pausedMillis = call.pausedMillis;
             startRoot(next);
         }
     }
@@ -224,7 +224,6 @@ final class CallRunner {
     /** An abort reveals nothing that the call has read, so its response waits for nothing. */
     private void abort(Call call, CallOutput output) {
         if (!call.hasEnded()) {
-            session.holds.endHold(call, context.getMonotonicMillis());
             end(call, output);
         }
     }
@@ -243,6 +242,7 @@ final class CallRunner {
     private void remove(Call call) {
         call.state = Call.State.ENDED;
         call.confirmationWait = null;
+        session.holds.endHold(call);
         Call last = calls.removeLast();
         if (call.index < calls.size()) {
             last.index = call.index;

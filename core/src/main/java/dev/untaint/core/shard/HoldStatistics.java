@@ -9,6 +9,7 @@ final class HoldStatistics {
 
     private final ShardContext context;
     private final LongArrayList timedOutIds = new LongArrayList();
+    private int heldCallCount;
     private long longestMillis;
     /** The holds for the repair that has not been activated yet, including its aborted attempts. */
     private long longestPendingMillis;
@@ -24,19 +25,25 @@ final class HoldStatistics {
         return longestMillis;
     }
 
+    boolean hasHeldCalls() {
+        return heldCallCount > 0;
+    }
+
     void beginHold(Call call, long nowMillis) {
         if (call.heldSinceMillis == Call.NOT_HELD) {
             call.heldSinceMillis = nowMillis;
+            heldCallCount++;
             context.count(Counter.CALLS_HELD);
         }
     }
 
-    /** A hold ends when the call's step starts, so it includes the lookup. */
-    void endHold(Call call, long nowMillis) {
+    /** A hold ends with the call or when its step starts, so it includes the lookup and the wait for the key's lock. */
+    void endHold(Call call) {
         if (call.heldSinceMillis == Call.NOT_HELD) {
             return;
         }
-        long heldMillis = nowMillis - call.heldSinceMillis;
+        heldCallCount--;
+        long heldMillis = context.getMonotonicMillis() - call.heldSinceMillis;
         if (call.heldSinceMillis <= activationMillis) {
             longestMillis = Math.max(longestMillis, heldMillis);
         } else {
@@ -54,6 +61,7 @@ final class HoldStatistics {
 
     void addTimeout(Call call) {
         if (call.heldSinceMillis != Call.NOT_HELD
+                && !call.query
                 && call.request.id() != Ids.NONE
                 && timedOutIds.size() < MAX_TIMED_OUT_IDS) {
             timedOutIds.add(call.request.id());

@@ -1,15 +1,21 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.RecentMembers;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Asks the group, in batches, whether commands of an older epoch were undone. It resends until it has an answer. */
+/**
+ * Determines whether commands of an older epoch were undone. The group's {@link RecentMembers} cover most commands that
+ * were in progress at the activation. For the others it asks the group, in batches, and resends until it has an answer.
+ */
 final class Lookups {
     private static final int MAX_BATCH_ITEMS = 1_024;
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
@@ -28,6 +34,7 @@ final class Lookups {
     private final ShardContext context;
     private final ArrayDeque<Item> unsent = new ArrayDeque<>();
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
+    private RecentMembers recent = new RecentMembers(0, Long.MAX_VALUE, new long[0]);
     private long resendMillis;
 
     Lookups(Session session, ShardContext context) {
@@ -35,7 +42,22 @@ final class Lookups {
         this.context = context;
     }
 
+    void onRecentMembers(RecentMembers members) {
+        if (members.epoch() > recent.epoch()) {
+            recent = members;
+        }
+    }
+
+    /** Calls {@code listener} after the current task at the earliest. {@code epoch} is that of the command. */
     void add(RequestInfo request, int epoch, Listener listener) {
+        int shardEpoch = session.repair.getEpoch();
+        if (recent.epoch() == shardEpoch
+                && epoch == shardEpoch - 1
+                && Ids.getTimeMillis(request.id()) >= recent.fromMillis()) {
+            boolean undone = Arrays.binarySearch(recent.memberIds(), request.id()) >= 0;
+            session.execute(() -> listener.onResult(undone, shardEpoch));
+            return;
+        }
         unsent.add(new Item(new StreamMessage.LookupItem(request, epoch), listener));
         if (unsent.size() == 1) {
             session.schedule(0, this::sendBatches);

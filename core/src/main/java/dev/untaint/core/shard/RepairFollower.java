@@ -1,6 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.message.StreamMessage.Feed;
@@ -27,6 +28,16 @@ final class RepairFollower {
                     directive -> directive.layout().changes().size())
             .thenComparing(ShardDirective::stamp);
 
+    static {
+        // These are first used while commands are held.
+        Codecs.generateCodecs(
+                Commit.class,
+                StreamMessage.RecentMembers.class,
+                StreamMessage.Lookup.class,
+                StreamMessage.LookupResult.class,
+                StreamRecord.Activation.class);
+    }
+
     private final Session session;
     private final ShardContext context;
 
@@ -44,6 +55,7 @@ final class RepairFollower {
     private long progress;
 
     private boolean caughtUp;
+    private boolean workStarted;
     /** The feed may lack compensations that another shard has already made visible. */
     private boolean feedRestarted;
 
@@ -144,8 +156,20 @@ final class RepairFollower {
     }
 
     void onTick(long nowMillis) {
-        if (work != null) {
+        if (work != null && workStarted) {
             work.onTick(nowMillis);
+        }
+        startWorkIfReleased();
+    }
+
+    /**
+     * The held calls go before the sweep, and the finish record must follow the last hold for it to be reported. Calls
+     * that a later epoch holds wait for this work, so it cannot wait for them.
+     */
+    private void startWorkIfReleased() {
+        if (work != null && !workStarted && (isHoldingCommands() || !session.holds.hasHeldCalls())) {
+            workStarted = true;
+            work.start();
         }
     }
 
@@ -165,6 +189,7 @@ final class RepairFollower {
             session.admission.retryParkedCalls();
             session.effects.startAttempts();
         }
+        startWorkIfReleased();
         scheduleStatus();
     }
 
@@ -196,7 +221,7 @@ final class RepairFollower {
         }
         loadedEpoch = next;
         work = new RepairWork(session, context, next, committed);
-        work.start();
+        workStarted = false;
     }
 
     private void updateFence(@Nullable Stamp fence) {

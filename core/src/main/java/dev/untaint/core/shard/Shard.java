@@ -239,6 +239,7 @@ public final class Shard {
             case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.policy.onMessage(reply);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
+            case StreamMessage.RecentMembers members -> session.lookups.onRecentMembers(members);
             case StreamMessage.LookupResult result when phase != Phase.RELEASING -> session.lookups.onResult(result);
             default -> {
                 // It belongs to an earlier session, or comes from a replica that the shard has turned away from.

@@ -93,6 +93,55 @@ class CutoverTest extends ShardFixture {
     }
 
     @Test
+    void recentMembersReplaceTheLookupOfHeldCommands() {
+        RequestInfo member = createRemoteRequest(false);
+        RequestInfo survivor = createRemoteRequest(false);
+        group.fence();
+        invoke(member, 0, "k", "increment");
+        invoke(survivor, 0, "k", "increment");
+        group.send(new StreamMessage.RecentMembers(1, Ids.getTimeMillis(member.id()), new long[] {member.id()}));
+        group.commit();
+        settle();
+
+        assertThat(takeMessages(CallMessage.Reply.class))
+                .extracting(CallMessage.Reply::outcome)
+                .containsExactly(Outcome.REQUEST_UNDONE, Outcome.OK);
+        assertThat(group.lookups).isEmpty();
+    }
+
+    @Test
+    void recentMembersCoverNeitherOlderIdsNorEarlierEpochs() {
+        RequestInfo member = createRemoteRequest(false);
+        long idMillis = Ids.getTimeMillis(member.id());
+        group.undoneIds.add(member.id());
+        group.send(new StreamMessage.RecentMembers(1, idMillis + 1, new long[0]));
+        fenceAndCommit();
+        invoke(member, 0, "k", "increment");
+        group.send(new StreamMessage.RecentMembers(2, idMillis, new long[0]));
+        fenceAndCommit();
+        invoke(member, 0, "k", "increment");
+
+        assertThat(takeMessages(CallMessage.Reply.class))
+                .extracting(CallMessage.Reply::outcome)
+                .containsExactly(Outcome.REQUEST_UNDONE, Outcome.REQUEST_UNDONE);
+    }
+
+    @Test
+    void repairFinishesOnlyAfterItsLongestHoldHasEnded() {
+        group.answersLookups = false;
+        group.fence();
+        invoke(createRemoteRequest(false), 0, "k", "increment");
+        group.commit();
+        advance(500);
+        assertThat(group.summary.finishedEpoch()).isZero();
+
+        group.answersLookups = true;
+        advance(300);
+        assertThat(group.summary.finishedEpoch()).isOne();
+        assertThat(group.summary.longestHoldMillis()).isGreaterThanOrEqualTo(500);
+    }
+
+    @Test
     void memberDoesNotTakeTheEpochOfResponse() {
         service.define("relay", _ -> createCall("remote", "r", "increment"), step -> createReturn(step.get("n")));
         var response = submit("k", "relay");

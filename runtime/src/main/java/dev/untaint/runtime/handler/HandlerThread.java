@@ -21,6 +21,9 @@ final class HandlerThread implements Execution {
     /** Later steps end in a task of their own, so a handler that loops over calls cannot keep the loop from its I/O. */
     private static final int MAX_INLINE_STEP_COUNT = 16;
 
+    /** Created in advance: initializing its class at the first activation would deoptimize every handler. */
+    private static final CallAbortedError ABORTED = new CallAbortedError();
+
     private static final Object RESUMING = new Object();
 
     /** {@link #RESUMING} while {@link #resume} accepts the step's result, then that result, and otherwise null. */
@@ -75,7 +78,7 @@ final class HandlerThread implements Execution {
                     "a context was used outside its call: only its handler's thread may use it");
         }
         if (aborted || current == null) {
-            throw new CallAbortedError();
+            throw ABORTED;
         }
         return current;
     }

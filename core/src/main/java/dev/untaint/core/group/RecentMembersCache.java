@@ -1,0 +1,60 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.message.StreamMessage.RecentMembers;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Supplier;
+
+/**
+ * Selects the newest members of the last committed repair, once for all shards. With them, a shard releases the held
+ * commands without a round trip to its group. It runs on the owner thread, and lasts for one term.
+ */
+final class RecentMembersCache implements Supplier<RecentMembers> {
+    /** Longer than a fence and a command together, unless something has failed. */
+    private static final long WINDOW_MILLIS = 2_000;
+    /** Beyond this many members, the window shrinks. Each shard is sent about 4 bytes per member. */
+    private static final int MAX_MEMBERS = 2_048;
+
+    private final GroupTerm term;
+    private RecentMembers members = new RecentMembers(0, Long.MAX_VALUE, new long[0]);
+
+    RecentMembersCache(GroupTerm term) {
+        this.term = term;
+    }
+
+    @Override
+    public RecentMembers get() {
+        for (Closure closure : term.state.getSavedClosures()) {
+            if (closure.epoch() == term.state.getEpoch() && closure.epoch() > members.epoch()) {
+                members = selectMembers(closure, term.node.clusterClock().getMillis() - WINDOW_MILLIS, MAX_MEMBERS);
+            }
+        }
+        return members;
+    }
+
+    /** Returns all members from the earliest time, not before {@code minMillis}, that gives at most {@code maxCount}. */
+    static RecentMembers selectMembers(Closure closure, long minMillis, int maxCount) {
+        long fromMillis = Math.max(minMillis, closure.selector().toMillis() + 1);
+        LongArrayList ids = new LongArrayList();
+        for (MemberBatch batch : closure.batches()) {
+            for (int index = batch.size() - 1;
+                    index >= 0 && Ids.getTimeMillis(batch.ids()[index]) >= fromMillis;
+                    index--) {
+                ids.add(batch.ids()[index]);
+            }
+        }
+        long[] sortedIds = ids.toLongArray();
+        Arrays.sort(sortedIds);
+        int start = 0;
+        if (sortedIds.length > maxCount) {
+            fromMillis = Ids.getTimeMillis(sortedIds[sortedIds.length - maxCount - 1]) + 1;
+            while (start < sortedIds.length && Ids.getTimeMillis(sortedIds[start]) < fromMillis) {
+                start++;
+            }
+        }
+        return new RecentMembers(closure.epoch(), fromMillis, Arrays.copyOfRange(sortedIds, start, sortedIds.length));
+    }
+}
