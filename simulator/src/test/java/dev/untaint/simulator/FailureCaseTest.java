@@ -11,9 +11,11 @@ import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.record.Value;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.Node;
+import dev.untaint.simulator.environment.ReplicaSet;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -64,6 +66,33 @@ class FailureCaseTest {
 
         scenario.waitForDone();
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(10));
+    }
+
+    @Test
+    void groupLeaderChangesThatRestartTheRunBlockTheRepair() {
+        assertBlockedByElections(scenario.getCluster().getGroupLog(1), "log group 1 (leader changes)");
+    }
+
+    @Test
+    void coordinatorChangesThatRestartTheRunBlockTheRepair() {
+        assertBlockedByElections(scenario.getCluster().getMetadataLog(), "metadata group (leader changes)");
+    }
+
+    private void assertBlockedByElections(ReplicaSet<?> log, String expectedName) {
+        scenario.runCommand(FORGER, A, set(110));
+        // No run can commit, but each makes progress until the next election.
+        var fences = scenario.holdMessages(envelope -> Scenario.isInPhase(envelope, ControlMessage.RunPhase.FENCE));
+        scenario.startRepair(RETENTION_MILLIS / 2);
+        for (int second = 0; second < 8; second++) {
+            scenario.runFor(1_000);
+            log.electLeader();
+        }
+        scenario.runFor(500);
+        assertThat(findStatus(RepairStatus.Phase.BLOCKED).map(RepairStatus::blockedOn))
+                .contains(List.of(expectedName));
+
+        fences.discard();
+        scenario.waitForDone();
     }
 
     @Test

@@ -5,7 +5,9 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 import dev.untaint.core.message.ControlMessage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     private final LogNodeContext node;
     private final ReplicatedLog log;
     private final MetadataState state;
+    private final Map<Long, RepairProgress> progressByRepair = new HashMap<>();
     private @Nullable CoordinatorLeader leader;
 
     public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
@@ -48,7 +51,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     @Override
     public void onLeadershipGained(long term) {
         onLeadershipLost();
-        leader = new CoordinatorLeader(node, state, log, term);
+        leader = new CoordinatorLeader(node, state, log, term, progressByRepair);
     }
 
     @Override

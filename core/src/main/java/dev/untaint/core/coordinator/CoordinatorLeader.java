@@ -9,6 +9,7 @@ import dev.untaint.core.message.ControlMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,7 +38,12 @@ final class CoordinatorLeader {
     private List<Object> sentVersion = List.of();
     private long directiveMillis;
 
-    CoordinatorLeader(LogNodeContext node, MetadataState state, ReplicatedLog log, long term) {
+    CoordinatorLeader(
+            LogNodeContext node,
+            MetadataState state,
+            ReplicatedLog log,
+            long term,
+            Map<Long, RepairProgress> progressByRepair) {
         this.node = node;
         this.state = state;
         this.log = log;
@@ -45,7 +51,7 @@ final class CoordinatorLeader {
         groups = new GroupReports(node, state.getLayout());
         layoutControl = new LayoutControl(node, state, groups, this::propose);
         scheduler = new RepairScheduler(node, state, groups, this::createStamp, this::propose);
-        monitor = new ProgressMonitor(node, state, groups, scheduler);
+        monitor = new ProgressMonitor(node, state, groups, scheduler, progressByRepair);
         policy = new PolicyControl(node, state, groups, this::createStamp, this::propose);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
@@ -109,7 +115,7 @@ final class CoordinatorLeader {
         layoutControl.reconcile();
         scheduler.reconcile();
         policy.reconcile();
-        monitor.recordProgress();
+        monitor.recordProgress(stamp.term());
         sendDirectives();
     }
 

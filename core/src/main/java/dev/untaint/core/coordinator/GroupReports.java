@@ -82,7 +82,11 @@ final class GroupReports {
         return IntStream.range(0, getGroupCount())
                 .boxed()
                 .filter(condition)
-                .map(group -> "log group " + group)
+                .map(GroupReports::describeGroup)
                 .toList();
+    }
+
+    static String describeGroup(int group) {
+        return "log group " + group;
     }
 }

@@ -1,12 +1,12 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.RepairStatus.Phase;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.FinishReport;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,35 +15,55 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds what the groups report to a repair's durable status, and notices a repair that makes no progress. */
 final class ProgressMonitor {
-    private record Progress(long value, long sinceMillis) {}
-
     private final LogNodeContext node;
     private final MetadataState state;
     private final GroupReports groups;
     private final RepairScheduler scheduler;
-    private final Map<Long, Progress> progressByRepair = new HashMap<>();
+    private final Map<Long, RepairProgress> progressByRepair;
 
-    ProgressMonitor(LogNodeContext node, MetadataState state, GroupReports groups, RepairScheduler scheduler) {
+    ProgressMonitor(
+            LogNodeContext node,
+            MetadataState state,
+            GroupReports groups,
+            RepairScheduler scheduler,
+            Map<Long, RepairProgress> progressByRepair) {
+        this.progressByRepair = progressByRepair;
         this.node = node;
         this.state = state;
         this.groups = groups;
         this.scheduler = scheduler;
     }
 
-    void recordProgress() {
+    void recordProgress(long term) {
         long now = node.getMonotonicMillis();
         Repair current = state.findCurrent();
         for (Repair repair : state.getRepairs()) {
             if (repair.isOpen()) {
                 // A repair without a run waits for the current one, and progresses with it.
                 Repair working = current != null && scheduler.findRun(repair.id()) == null ? current : repair;
-                Progress progress = new Progress(
-                        31 * measureProgress(working) + repair.state().hashCode(), now);
-                progressByRepair.merge(repair.id(), progress, (old, next) -> old.value == next.value ? old : next);
+                RepairProgress progress = progressByRepair.get(repair.id());
+                if (progress == null || !progress.getState().equals(repair.state())) {
+                    progress = new RepairProgress(repair.state(), now);
+                    progressByRepair.put(repair.id(), progress);
+                }
+                progress.recordLeader(Coordinator.METADATA_GROUP_NAME, term, true, now);
+                for (ControlMessage.Leader leader : groups.getLeaders()) {
+                    progress.recordLeader(
+                            GroupReports.describeGroup(NodeIds.getGroup(leader.nodeId())), leader.term(), false, now);
+                }
+                progress.recordWork(measureProgress(working), countSweptFields(working), now);
             } else {
                 progressByRepair.remove(repair.id());
             }
         }
+    }
+
+    private long countSweptFields(Repair repair) {
+        return repair.state() instanceof Repair.Committed commit
+                ? streamFinishReports(commit)
+                        .mapToLong(FinishReport::changedFields)
+                        .sum()
+                : 0;
     }
 
     private long measureProgress(Repair repair) {
@@ -59,12 +79,14 @@ final class ProgressMonitor {
     RepairStatus createStatus(Repair repair) {
         RepairStatus status = RepairStatus.of(repair);
         RunControl run = scheduler.findRun(repair.id());
-        if (repair.state() instanceof Repair.Committed commit) {
-            long sweptFields = streamFinishReports(commit)
-                    .mapToLong(FinishReport::changedFields)
-                    .sum();
+        if (repair.state() instanceof Repair.Committed) {
             status = new RepairStatus(
-                    repair, status.phase(), List.of(), status.counts(), status.changedFields(), sweptFields);
+                    repair,
+                    status.phase(),
+                    List.of(),
+                    status.counts(),
+                    status.changedFields(),
+                    countSweptFields(repair));
         } else if (run != null && repair.isUncommitted()) {
             Phase phase = repair.state() instanceof Repair.Unapplied
                     ? status.phase()
@@ -78,10 +100,13 @@ final class ProgressMonitor {
                     : run.getCounts();
             status = new RepairStatus(repair, phase, List.of(), counts, counts.dirtyFields(), 0);
         }
-        Progress progress = progressByRepair.get(repair.id());
-        boolean blocked =
-                progress != null && node.getMonotonicMillis() - progress.sinceMillis >= RepairStatus.BLOCKED_MILLIS;
-        return blocked ? status.withBlockedOn(describeWaits(repair, run)) : status;
+        RepairProgress progress = progressByRepair.get(repair.id());
+        long now = node.getMonotonicMillis();
+        if (progress == null || !progress.isBlocked(now)) {
+            return status;
+        }
+        List<String> unstableGroups = progress.listUnstableGroups(now);
+        return status.withBlockedOn(unstableGroups.isEmpty() ? describeWaits(repair, run) : unstableGroups);
     }
 
     private List<String> describeWaits(Repair repair, @Nullable RunControl run) {
