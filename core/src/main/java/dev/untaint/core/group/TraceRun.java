@@ -94,6 +94,9 @@ final class TraceRun {
             startedRound = directive.round();
             roundStartMillis = term.node.getMonotonicMillis();
             driver.setEndOffset(term.state.getHistory().getEndOffset());
+        } else if (startedRound != directive.round() && driver.isIdle()) {
+            // The tracer catches up while the shards reach the fence, which leaves less for the round itself.
+            driver.setEndOffset(term.state.getHistory().getEndOffset());
         }
         exchange.sendBatches();
         while (isStaging() && savedBatchCount < members.size() && savesInFlight < MAX_SAVES_IN_FLIGHT) {
