@@ -20,12 +20,21 @@ is_build_current() {
 }
 
 build_if_stale() {
-  is_build_current && return
+  if is_build_current; then
+    reset_jar_times
+    return
+  fi
   mkdir -p "$runtime"
   (
     flock 9
     is_build_current || build_runtime >&2
   ) 9>"$runtime.lock"
+}
+
+# The JVM ignores the AOT cache if a jar's modification time differs from the training run's, as it does after a copy
+# to another host. So all jars have one fixed time.
+reset_jar_times() {
+  find "$runtime/lib" -name '*.jar' -newermt @1000000000 -writable -exec touch --date @1000000000 {} +
 }
 
 build_runtime() {
@@ -43,6 +52,7 @@ build_runtime() {
   rm -rf "$runtime"
   mkdir -p "$runtime"/{lib,native}
   cp -t "$runtime/lib" "${jars[@]}"
+  reset_jar_times
   extract_native_libraries
   create_aot_cache
   mv "$runtime.stamp" "$runtime/stamp"

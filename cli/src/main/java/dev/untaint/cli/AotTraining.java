@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The training run of the JVM's AOT cache, which the build starts. It runs each role once in one JVM, so that every
@@ -29,7 +30,7 @@ final class AotTraining {
             """;
 
     private static final String SLEEPING_SCRIPT = """
-            {"ops": [{"op": "get", "field": "a"}, {"op": "sleep", "ms": 2000}, {"op": "get", "field": "a"}]}
+            {"ops": [{"op": "get", "field": "a"}, {"op": "sleep", "ms": 100}, {"op": "get", "field": "a"}]}
             """;
 
     private AotTraining() {}
@@ -51,15 +52,26 @@ final class AotTraining {
             client.callWithJson("user", "s0", "k", "query", "{\"ops\": [{\"op\": \"get\", \"field\": \"a\"}]}");
             Main.createCommandLine().execute("cluster", "status", directoryOption);
             Main.createCommandLine().execute("repair", "plan", directoryOption, "--principal=attacker");
-            // These straddle the activation, so that no class of a lookup or a restart is loaded during a real hold.
-            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-                for (String handler : List.of("command", "query")) {
-                    var _ = executor.submit(() -> client.callWithJson("user", "s0", "k", handler, SLEEPING_SCRIPT));
-                }
-                Main.createCommandLine().execute("repair", "apply", directoryOption, "1");
-            }
+            runUnderTraffic(client, () -> Main.createCommandLine().execute("repair", "apply", directoryOption, "1"));
             Main.createCommandLine().execute("repair", "report", directoryOption, "1");
         }
         System.exit(0);
+    }
+
+    /** The calls straddle the activation, so the cache has the classes that holds, lookups and restarts need. */
+    private static void runUnderTraffic(ServiceClient client, Runnable action) {
+        AtomicBoolean running = new AtomicBoolean(true);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (String handler : List.of("command", "command", "query", "query")) {
+                var _ = executor.submit(() -> {
+                    while (running.get()) {
+                        client.callWithJson("user", "s0", "k", handler, SLEEPING_SCRIPT);
+                    }
+                    return null;
+                });
+            }
+            action.run();
+            running.set(false);
+        }
     }
 }

@@ -57,7 +57,9 @@ final class Admission {
         if (!parked.isEmpty()) {
             List<Call> calls = parked;
             parked = new ArrayList<>();
-            calls.forEach(this::retryStep);
+            for (Call call : calls) {
+                retryStep(call);
+            }
         }
     }
 
