@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectType;
@@ -77,9 +76,7 @@ class ContainmentTest {
         responder.liftContainment(FORGER);
 
         scenario.assertPromisesHold();
-        assertThat(scenario.listDurableRecords(A, StreamRecord.EffectResolved.class))
-                .extracting(StreamRecord.EffectResolved::status)
-                .containsExactly(EffectStatus.CANCELLED);
+        assertThat(scenario.listEffectStatuses(A)).containsExactly(EffectStatus.CANCELLED);
     }
 
     private void restartShardAndGroupOfB() {

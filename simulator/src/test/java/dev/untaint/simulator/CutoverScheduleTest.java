@@ -154,7 +154,7 @@ class CutoverScheduleTest {
         scenario.getShard(A).restart(SimulatedStore.Recovery.WIPED);
 
         scenario.waitForDone();
-        assertThat(listEffectStatuses()).containsExactly(EffectStatus.UNKNOWN);
+        assertThat(scenario.listEffectStatuses(A)).containsExactly(EffectStatus.UNKNOWN);
         assertThat(listDeliveries()).hasSize(1);
     }
 
@@ -170,7 +170,7 @@ class CutoverScheduleTest {
         decision.release();
 
         scenario.waitForDone();
-        assertThat(listEffectStatuses()).containsExactly(EffectStatus.CANCELLED);
+        assertThat(scenario.listEffectStatuses(A)).containsExactly(EffectStatus.CANCELLED);
         assertThat(listDeliveries()).isEmpty();
     }
 
@@ -277,11 +277,5 @@ class CutoverScheduleTest {
 
     private List<EffectSink.Delivery> listDeliveries() {
         return scenario.getSimulation().getSink().getDeliveries();
-    }
-
-    private List<EffectStatus> listEffectStatuses() {
-        return scenario.listDurableRecords(A, StreamRecord.EffectResolved.class).stream()
-                .map(StreamRecord.EffectResolved::status)
-                .toList();
     }
 }

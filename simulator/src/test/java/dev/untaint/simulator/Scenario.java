@@ -3,9 +3,11 @@ package dev.untaint.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
@@ -194,6 +196,13 @@ final class Scenario {
                 .filter(type::isInstance)
                 .map(type::cast)
                 .toList();
+    }
+
+    List<EffectStatus> listEffectStatuses(ServiceKey key) {
+        List<EffectStatus> statuses = new ArrayList<>();
+        listDurableRecords(key, StreamRecord.class)
+                .forEach(record -> EffectBatch.forEachStatus(record, resolved -> statuses.add(resolved.status())));
+        return statuses;
     }
 
     void assertPromisesHold() {

@@ -7,7 +7,10 @@ import java.util.List;
 
 /** The chunks of one feed that the shard has not acknowledged. It lasts for one run, term and writer epoch. */
 final class ShardFeed {
-    private static final int WINDOW_CHUNKS = 8;
+    private static final int WINDOW_CHUNKS = 16;
+
+    /** The tracer adds chunks until this many wait, so the shard has work while a long call of the tracer runs. */
+    private static final int BUFFERED_CHUNKS = 32;
 
     private final GroupTerm term;
     private final int shardId;
@@ -36,7 +39,7 @@ final class ShardFeed {
     }
 
     boolean hasRoom() {
-        return unacknowledged.size() < WINDOW_CHUNKS;
+        return unacknowledged.size() < BUFFERED_CHUNKS;
     }
 
     /** Returns whether the chunks so far carry all that the tracer has for the shard. */

@@ -85,6 +85,10 @@ public sealed interface StreamRecord {
     @Tag(9)
     record RepairFinished(int epoch, long[] timedOutRequestIds) implements RepairRecord {}
 
+    /** Stands for an {@link EffectResolved} with status irreversible for each effect of a compressed batch. */
+    @Tag(10)
+    record IrreversibleEffects(int epoch, byte[] batch) implements RepairRecord {}
+
     /** Entries of the store, which stand for expired records in a copy of a stream. */
     @Tag(30)
     record BaseEntries(List<byte[]> keys, List<byte[]> values) implements StreamRecord {}

@@ -3,6 +3,8 @@ package dev.untaint.core.repair;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
 
@@ -29,9 +31,13 @@ public sealed interface FeedItem {
     @Tag(2)
     record Withdrawal(String key, String field) implements FeedItem {}
 
-    /** An effect that a member emitted on this shard, whatever became of it. */
+    /** An effect that a member emitted on this shard, whatever became of it. A feed has it once. */
     @Tag(3)
-    record MemberEffect(long effectId, long requestId, String type, byte[] payload) implements FeedItem {}
+    record MemberEffect(long effectId, long requestId, String type, byte[] payload) implements FeedItem {
+        public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
+            return new StreamRecord.EffectResolved(epoch, effectId, requestId, type, payload, status);
+        }
+    }
 
     record OperationCall(String operation, Value argument) {}
 }

@@ -14,6 +14,7 @@ import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -134,15 +135,15 @@ public final class SurvivorHistory {
     private void loadEffectStatuses(int epoch) {
         for (; statusEpoch < epoch; statusEpoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(statusEpoch + 1), 0, Long.MAX_VALUE, stored -> {
-                if (stored.record() instanceof StreamRecord.EffectResolved resolved) {
-                    effectsByRequest
-                            .computeIfAbsent(resolved.requestId(), _ -> new ArrayList<>(1))
-                            .add(EffectRule.describeEffect(
-                                    getService(stored.shardId()),
-                                    resolved.type(),
-                                    resolved.payload(),
-                                    resolved.status()));
-                }
+                EffectBatch.forEachStatus(
+                        stored.record(),
+                        resolved -> effectsByRequest
+                                .computeIfAbsent(resolved.requestId(), _ -> new ArrayList<>(1))
+                                .add(EffectRule.describeEffect(
+                                        getService(stored.shardId()),
+                                        resolved.type(),
+                                        resolved.payload(),
+                                        resolved.status())));
                 return true;
             });
         }

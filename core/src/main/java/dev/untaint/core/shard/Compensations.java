@@ -9,44 +9,29 @@ import dev.untaint.core.repair.FeedItem.Compensation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies the compensations of an activated repair: a key's at its first access, and the rest in a sweep.
- *
- * <p>The sweep reads the store on background threads and applies one small batch per event, so live calls interleave
- * with it, and it pauses while the log or the store lags. Each application is a record, which the next feed leaves out,
- * so a crash neither repeats nor skips one. A key that cannot be compensated stays inaccessible.
+ * Applies the compensations of an activated repair to a key, at its first access or for the {@link Sweep}. Owner thread
+ * only. Each application is a record, which the next feed leaves out, so a crash neither repeats nor skips one. A key
+ * that cannot be compensated stays inaccessible.
  */
 final class Compensations {
     private static final Logger LOG = LoggerFactory.getLogger(Compensations.class);
-    private static final int BATCH_FIELDS = 256;
-    private static final int MAX_BATCHES_IN_FLIGHT = 3;
-    private static final long MAX_LOG_BACKLOG_BYTES = 256 << 10;
-    private static final long MAX_STORE_BACKLOG_BYTES = 8 << 20;
     private static final int MAX_RECORD_BYTES = 256 << 10;
-
-    /** {@code fields} is empty if the key was cached when the batch started. */
-    private record SweepItem(KeyState key, List<String> fields) {}
 
     private final Session session;
     private final ShardContext context;
     private final int epoch;
     private final StagedFeed feed;
-    private final Runnable onBatchApplied;
-    private final List<String> deferredKeys = new ArrayList<>();
-    private int batchCount;
-    private boolean awaitingLog;
     private String problem = "";
 
-    Compensations(Session session, ShardContext context, int epoch, StagedFeed feed, Runnable onBatchApplied) {
+    Compensations(Session session, ShardContext context, int epoch, StagedFeed feed) {
         this.session = session;
         this.context = context;
         this.epoch = epoch;
         this.feed = feed;
-        this.onBatchApplied = onBatchApplied;
     }
 
     String getProblem() {
@@ -59,10 +44,21 @@ final class Compensations {
         if (fields.isEmpty()) {
             return true;
         }
-        List<FieldChange> changes = new ArrayList<>(fields.size());
+        boolean applied = apply(key, List.copyOf(fields.values()));
+        if (applied) {
+            feed.removeCompensations(key.key);
+        }
+        return applied;
+    }
+
+    /** Appends and caches the changes of an unlocked key. Returns false, and changes nothing, if that is impossible. */
+    boolean apply(KeyState key, List<Compensation> compensations) {
+        List<FieldChange> changes = new ArrayList<>(compensations.size());
         try {
-            for (Compensation compensation : fields.values()) {
-                key.loadField(compensation.field());
+            FieldLoader loader = new FieldLoader(context.store);
+            loader.add(key, compensations);
+            loader.flush();
+            for (Compensation compensation : compensations) {
                 changes.add(evaluate(key, compensation));
             }
         } catch (StepException error) {
@@ -75,7 +71,6 @@ final class Compensations {
             session.onStoreError(error);
             return false;
         }
-        feed.removeCompensations(key.key);
         appendChanges(key, changes);
         return true;
     }
@@ -138,77 +133,5 @@ final class Compensations {
             key.write(change.field(), change.after(), position);
         }
         context.count(Counter.FIELDS_COMPENSATED, changes.size());
-    }
-
-    /** Tries again the keys that were locked or could not be compensated. */
-    void onTick() {
-        feed.returnUnsweptKeys(deferredKeys);
-        deferredKeys.clear();
-        continueSweep();
-    }
-
-    void continueSweep() {
-        while (feed.hasUnsweptKeys()
-                && batchCount < MAX_BATCHES_IN_FLIGHT
-                && !awaitingLog
-                && !session.isDraining()
-                && session.storeWriter.getBacklogBytes() < MAX_STORE_BACKLOG_BYTES) {
-            if (session.stream.getBacklogBytes() >= MAX_LOG_BACKLOG_BYTES) {
-                awaitingLog = true;
-                session.stream.awaitDurable(session.stream.getLastPosition(), () -> {
-                    awaitingLog = false;
-                    continueSweep();
-                });
-            } else {
-                startBatch();
-            }
-        }
-    }
-
-    /**
-     * A key that is not cached is fully in the store, and stays so until it is compensated. So what the batch loads is
-     * valid for each key that still needs its compensations afterwards.
-     */
-    private void startBatch() {
-        List<SweepItem> items = new ArrayList<>();
-        int fieldCount = 0;
-        while (fieldCount < BATCH_FIELDS) {
-            String key = feed.takeUnsweptKey();
-            if (key == null) {
-                break;
-            }
-            Set<String> fields = feed.getCompensations(key).keySet();
-            fieldCount += Math.max(1, fields.size());
-            items.add(new SweepItem(
-                    new KeyState(key, context.store), session.cache.contains(key) ? List.of() : List.copyOf(fields)));
-        }
-        batchCount++;
-        session.submit(
-                () -> {
-                    items.forEach(item -> item.fields().forEach(item.key()::loadField));
-                    return items;
-                },
-                this::applyBatch,
-                error -> {
-                    batchCount--;
-                    items.forEach(item -> deferredKeys.add(item.key().key));
-                    session.onStoreError(error);
-                });
-    }
-
-    private void applyBatch(List<SweepItem> items) {
-        batchCount--;
-        for (SweepItem item : items) {
-            if (!feed.getCompensations(item.key().key).isEmpty()) {
-                KeyState key = session.cache.adopt(item.key());
-                if (key.locked || !compensate(key)) {
-                    deferredKeys.add(key.key);
-                } else {
-                    session.cache.updateSize(key);
-                }
-            }
-        }
-        onBatchApplied.run();
-        continueSweep();
     }
 }

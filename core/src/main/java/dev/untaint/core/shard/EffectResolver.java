@@ -3,7 +3,6 @@ package dev.untaint.core.shard;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +12,10 @@ import java.util.Map;
  * bounded. After a crash, the new feed holds the effects that have no status record, so a compensator may run again.
  */
 final class EffectResolver {
-    private static final int BATCH_EFFECTS = 512;
     private static final int MAX_COMPENSATOR_ATTEMPTS = 6;
-    private static final long MAX_LOG_BACKLOG_BYTES = 1 << 20;
+
+    /** Appending this much costs about one unit of the {@link RepairPacer}. */
+    private static final int BYTES_PER_UNIT = 256;
 
     /** An effect whose attempt or compensator is running. */
     private static final class Resolution {
@@ -32,25 +32,34 @@ final class EffectResolver {
     private final Session session;
     private final ShardContext context;
     private final int epoch;
-    private final Long2ObjectLinkedOpenHashMap<MemberEffect> unstarted;
+    private final StagedEffects unstarted;
+    private final RepairPacer pacer;
     private final Map<Long, Resolution> running = new LinkedHashMap<>();
-    private final Runnable onProgress;
+    private final Runnable resumeWork;
     private boolean scheduled;
 
-    EffectResolver(Session session, ShardContext context, int epoch, StagedFeed feed, Runnable onProgress) {
+    EffectResolver(
+            Session session,
+            ShardContext context,
+            int epoch,
+            StagedEffects effects,
+            RepairPacer pacer,
+            Runnable resumeWork) {
         this.session = session;
         this.context = context;
         this.epoch = epoch;
-        this.unstarted = feed.getEffects();
-        this.onProgress = onProgress;
+        this.unstarted = effects;
+        this.pacer = pacer;
+        this.resumeWork = resumeWork;
     }
 
     boolean isDone() {
-        return unstarted.isEmpty() && running.isEmpty();
+        return !unstarted.hasIrreversible() && !unstarted.hasUndecided() && running.isEmpty();
     }
 
+    /** Returns whether {@code effectId}, which is in the outbox, awaits its status. */
     boolean isUnresolved(long effectId) {
-        return unstarted.containsKey(effectId) || running.containsKey(effectId);
+        return unstarted.containsPending(effectId);
     }
 
     void onTick(long nowMillis) {
@@ -59,34 +68,35 @@ final class EffectResolver {
                 resolve(resolution, resolution.statusAtDeadline);
             }
         }
-        scheduleBatch();
     }
 
-    void scheduleBatch() {
-        if (!scheduled) {
-            scheduled = true;
-            session.schedule(0, this::runBatch);
+    /** Works until the pacer or the running compensators make it wait. */
+    void resume() {
+        if (!session.isDispatching(context.getMonotonicMillis())) {
+            return;
         }
-    }
-
-    private void runBatch() {
-        for (int count = 0; count < BATCH_EFFECTS && canStart(); count++) {
-            Resolution resolution = new Resolution(unstarted.removeFirst());
+        while (unstarted.hasUndecided() && running.size() < Effects.MAX_CONCURRENT_ATTEMPTS && pacer.hasCapacity()) {
+            Resolution resolution = new Resolution(unstarted.takeUndecided());
             running.put(resolution.effect.effectId(), resolution);
+            pacer.charge(2);
             examine(resolution);
         }
-        scheduled = false;
-        onProgress.run();
-        if (canStart()) {
-            scheduleBatch();
+        while (unstarted.hasIrreversible() && pacer.hasCapacity()) {
+            byte[] batch = unstarted.takeIrreversibleBatch();
+            session.stream.append(new StreamRecord.IrreversibleEffects(epoch, batch));
+            session.repair.addProgress();
+            pacer.charge(1 + batch.length / BYTES_PER_UNIT);
         }
     }
 
-    private boolean canStart() {
-        return !unstarted.isEmpty()
-                && running.size() < Effects.MAX_CONCURRENT_ATTEMPTS
-                && session.stream.getBacklogBytes() < MAX_LOG_BACKLOG_BYTES
-                && session.isDispatching(context.getMonotonicMillis());
+    private void scheduleResume() {
+        if (!scheduled) {
+            scheduled = true;
+            session.schedule(0, () -> {
+                scheduled = false;
+                resumeWork.run();
+            });
+        }
     }
 
     private void examine(Resolution resolution) {
@@ -132,10 +142,9 @@ final class EffectResolver {
         MemberEffect effect = resolution.effect;
         if (running.remove(effect.effectId()) != null) {
             session.effects.remove(effect.effectId());
-            session.stream.append(new StreamRecord.EffectResolved(
-                    epoch, effect.effectId(), effect.requestId(), effect.type(), effect.payload(), status));
+            session.stream.append(effect.resolve(epoch, status));
             session.repair.addProgress();
-            scheduleBatch();
+            scheduleResume();
         }
     }
 }

@@ -140,6 +140,11 @@ final class Effects {
         return entry == null ? State.EXECUTED : entry.state;
     }
 
+    /** Like {@link #getState}, but also valid during the recovery, when it returns false. */
+    boolean isKnownAsExecuted(long effectId) {
+        return session.isRecovered() && getState(effectId) == State.EXECUTED;
+    }
+
     /** Runs {@code action} when the running attempt of {@code effectId} ends. */
     void awaitAttempt(long effectId, Runnable action) {
         entries.get(effectId).onAttemptEnded = action;

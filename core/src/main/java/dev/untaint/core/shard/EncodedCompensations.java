@@ -3,101 +3,173 @@ package dev.untaint.core.shard;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The compensations of keys that have only a few, left encoded in their chunks and found through primitive arrays.
- * Decoded, they would be a dozen long-lived objects each, whose copying dominates the collector's pauses.
+ * The compensations of keys that have only a few, and no operations. They stay encoded in their chunks, and are found
+ * through primitive arrays: as objects, copying them would dominate the collector's pauses. Owner thread only.
+ *
+ * <p>An item is one compensation of the feed. The items of a key form a chain, whose newest item stands for the key.
  */
 final class EncodedCompensations {
     static final Codec<FeedItem> ITEM_CODEC = Codecs.get(FeedItem.class);
-
+    static final int NONE = -1;
     private static final int MAX_CHAIN_LENGTH = 8;
-    private static final int NONE = -1;
 
-    /** By item: its chunk, or null once it is removed. */
-    private final List<byte @Nullable []> chunks = new ArrayList<>();
+    /** The index is split into tables, so that no rehash stalls the owner thread. */
+    private static final int TABLE_BITS = 6;
 
-    private final IntArrayList offsets = new IntArrayList();
-    /** By item: the previous one whose key has the same hash code. */
+    private final List<byte[]> chunks = new ArrayList<>();
+
+    /** By item: the index of its chunk in the high half, and its offset there. */
+    private final LongArrayList addresses = new LongArrayList();
+
     private final IntArrayList previousItems = new IntArrayList();
 
-    private final Int2IntOpenHashMap lastItems = new Int2IntOpenHashMap();
-    private int remainingCount;
-    private int sweepItem;
+    private final BitSet pendingItems = new BitSet();
 
-    EncodedCompensations() {
-        lastItems.defaultReturnValue(NONE);
+    /** By item: the position of the record that applied its chain, or 0. */
+    private long[] positions = new long[0];
+
+    /** By the hash of a key: its newest item. */
+    private final @Nullable Long2IntOpenHashMap[] tables = new Long2IntOpenHashMap[1 << TABLE_BITS];
+
+    private int pendingCount;
+
+    boolean hasPendingKeys() {
+        return pendingCount > 0;
     }
 
-    boolean isEmpty() {
-        return remainingCount == 0;
+    boolean isPending(int item) {
+        return pendingItems.get(item);
     }
 
-    /** Adds the compensation of {@code key} at {@code offset}, or returns false if that would slow down lookups. */
+    /** Adds the compensation of {@code key} at {@code offset}, unless its chain is full or another key has its hash. */
+    @SuppressWarnings("ReferenceEquality")
     boolean tryAdd(String key, byte[] chunk, int offset) {
-        int last = lastItems.get(key.hashCode());
-        int length = 0;
-        for (int item = last; item != NONE; item = previousItems.getInt(item)) {
-            length++;
-        }
-        if (length >= MAX_CHAIN_LENGTH) {
+        long hash = ByteSlice.computeHash(0, key);
+        Long2IntOpenHashMap table = getTable(hash);
+        int previous = table.get(hash);
+        if (previous == NONE || !isPending(previous)) {
+            previous = NONE;
+            pendingCount++;
+        } else if (getChainLength(previous) < MAX_CHAIN_LENGTH
+                && decodeItem(previous).key().equals(key)) {
+            pendingItems.clear(previous);
+        } else {
             return false;
         }
-        lastItems.put(key.hashCode(), chunks.size());
-        chunks.add(chunk);
-        offsets.add(offset);
-        previousItems.add(last);
-        remainingCount++;
+        if (chunks.isEmpty() || chunks.getLast() != chunk) {
+            chunks.add(chunk);
+        }
+        table.put(hash, addresses.size());
+        pendingItems.set(addresses.size());
+        addresses.add((chunks.size() - 1L) << Integer.SIZE | offset);
+        previousItems.add(previous);
         return true;
     }
 
-    /** Removes the items of {@code key}, and returns the latest compensation of each field. */
-    Map<String, Compensation> remove(String key) {
-        int last = lastItems.get(key.hashCode());
-        if (last == NONE) {
-            return Map.of();
+    /** Removes and returns the pending compensations of {@code key}. */
+    List<Compensation> remove(String key) {
+        int item = pendingCount == 0 ? NONE : findItem(key);
+        List<Compensation> compensations = item == NONE || !isPending(item) ? List.of() : decodeChain(item);
+        if (compensations.isEmpty() || !compensations.getFirst().key().equals(key)) {
+            return List.of();
         }
-        Map<String, Compensation> fields = new LinkedHashMap<>(4);
-        for (int item = last; item != NONE; item = previousItems.getInt(item)) {
-            Compensation compensation = decodeItem(item);
-            if (compensation != null && compensation.key().equals(key)) {
-                fields.putIfAbsent(compensation.field(), compensation);
-                chunks.set(item, null);
-                remainingCount--;
+        pendingItems.clear(item);
+        pendingCount--;
+        return compensations;
+    }
+
+    /** Returns the latest compensation of each field of the key that {@code item} stands for. */
+    List<Compensation> decodeChain(int item) {
+        if (previousItems.getInt(item) == NONE) {
+            return List.of(decodeItem(item));
+        }
+        Map<String, Compensation> fields = new LinkedHashMap<>();
+        for (int next = item; next != NONE; next = previousItems.getInt(next)) {
+            Compensation compensation = decodeItem(next);
+            fields.putIfAbsent(compensation.field(), compensation);
+        }
+        return List.copyOf(fields.values());
+    }
+
+    /** The record at {@code position} has applied the pending {@code item}. */
+    void markApplied(int item, long position) {
+        if (positions.length < addresses.size()) {
+            positions = Arrays.copyOf(positions, addresses.size());
+        }
+        positions[item] = position;
+        pendingItems.clear(item);
+        pendingCount--;
+    }
+
+    /** Writes to {@code key} what {@link #markApplied} has reported after the store's {@code appliedPosition}. */
+    void restoreFields(KeyState key, long appliedPosition) {
+        int item = positions.length == 0 ? NONE : findItem(key.key);
+        if (item != NONE && positions[item] > appliedPosition) {
+            for (Compensation compensation : decodeChain(item)) {
+                if (compensation.key().equals(key.key)) {
+                    key.write(compensation.field(), compensation.base(), positions[item]);
+                }
             }
         }
-        return fields;
     }
 
-    /** Returns the key of the next item that is not removed, or null after the last. */
-    @Nullable String takeNextKey() {
-        while (sweepItem < chunks.size()) {
-            Compensation compensation = decodeItem(sweepItem++);
-            if (compensation != null) {
-                return compensation.key();
-            }
+    /** Returns all items in the store's order of their keys. Any thread may call it, after the last {@link #tryAdd}. */
+    int[] sortItems() {
+        // After its tag, an item has its key in the encoding that the store's entries start with.
+        return StringSorter.sort(addresses.size(), (item, reader) -> {
+            positionReader(item, reader);
+            reader.readByte();
+        });
+    }
+
+    private int findItem(String key) {
+        long hash = ByteSlice.computeHash(0, key);
+        return getTable(hash).get(hash);
+    }
+
+    private Long2IntOpenHashMap getTable(long hash) {
+        int index = (int) (hash >>> (Long.SIZE - TABLE_BITS));
+        Long2IntOpenHashMap table = tables[index];
+        if (table == null) {
+            table = new Long2IntOpenHashMap();
+            table.defaultReturnValue(NONE);
+            tables[index] = table;
         }
-        return null;
+        return table;
     }
 
-    boolean hasNextKey() {
-        return sweepItem < chunks.size();
+    private int getChainLength(int item) {
+        int length = 0;
+        for (int next = item; next != NONE; next = previousItems.getInt(next)) {
+            length++;
+        }
+        return length;
     }
 
-    private @Nullable Compensation decodeItem(int item) {
-        byte[] chunk = chunks.get(item);
-        int offset = offsets.getInt(item);
-        return chunk == null
-                ? null
-                : (Compensation) ITEM_CODEC.read(new ByteReader(chunk, offset, chunk.length - offset));
+    private Compensation decodeItem(int item) {
+        ByteReader reader = new ByteReader(chunks.getFirst());
+        positionReader(item, reader);
+        return (Compensation) ITEM_CODEC.read(reader);
+    }
+
+    private void positionReader(int item, ByteReader reader) {
+        long address = addresses.getLong(item);
+        byte[] chunk = chunks.get((int) (address >>> Integer.SIZE));
+        reader.reset(chunk, (int) address, chunk.length - (int) address);
     }
 }

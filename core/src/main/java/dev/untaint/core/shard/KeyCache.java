@@ -1,6 +1,8 @@
 package dev.untaint.core.shard;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 
 /** The keys in memory. Beyond its size, it evicts the least recently used that are unlocked and fully in the store. */
 final class KeyCache {
@@ -9,6 +11,10 @@ final class KeyCache {
     private final ShardContext context;
     private final StoreWriter storeWriter;
     private final LinkedHashMap<String, KeyState> keys = new LinkedHashMap<>(1024, 0.75f, true);
+
+    /** The feeds whose sweep has compensated keys outside the cache, until the store has those records. */
+    private final List<EncodedCompensations> overlays = new ArrayList<>();
+
     private long bytes;
 
     KeyCache(ShardContext context, StoreWriter storeWriter) {
@@ -29,10 +35,32 @@ final class KeyCache {
         KeyState state = keys.get(key);
         if (state == null) {
             context.count(Counter.CACHE_MISSES);
-            state = new KeyState(key, context.store);
+            state = createState(key, overlays.size());
             keys.put(key, state);
         }
         return state;
+    }
+
+    /** Returns a state, without caching it, for an uncached key that the newest overlay's sweep has yet to apply. */
+    KeyState createUnsweptState(String key) {
+        return createState(key, overlays.size() - 1);
+    }
+
+    private KeyState createState(String key, int overlayCount) {
+        KeyState state = new KeyState(key, context.store);
+        for (int index = 0; index < overlayCount; index++) {
+            overlays.get(index).restoreFields(state, storeWriter.getAppliedPosition());
+        }
+        return state;
+    }
+
+    /** Overlays must be added in the order of their epochs. */
+    void addOverlay(EncodedCompensations overlay) {
+        overlays.add(overlay);
+    }
+
+    void removeOverlay(EncodedCompensations overlay) {
+        overlays.remove(overlay);
     }
 
     /** Adds a state that was loaded elsewhere, and returns the one that is cached. */

@@ -116,11 +116,9 @@ final class KeyState {
         return presentCount;
     }
 
-    /** Caches a field without a scan, for a caller that needs no others. */
-    void loadField(String field) {
-        if (!complete && !fields.containsKey(field)) {
-            addStoredField(field, StoreLayout.readField(store, key, field));
-        }
+    /** Returns whether reading {@code field} needs no access to the store. */
+    boolean hasField(String field) {
+        return complete || fields.containsKey(field);
     }
 
     /** The field must have been read or loaded under the same lock. */
@@ -156,7 +154,9 @@ final class KeyState {
             preloaded = true;
             loadFields(PRELOAD_FIELDS, PRELOAD_BYTES);
         }
-        loadField(field);
+        if (!hasField(field)) {
+            addStoredField(field, StoreLayout.readField(store, key, field));
+        }
         return fields.getOrDefault(field, CachedField.ABSENT);
     }
 
@@ -179,7 +179,8 @@ final class KeyState {
         });
     }
 
-    private void addStoredField(String field, StoredField stored) {
+    /** Caches what the store has for a field that is not cached. */
+    void addStoredField(String field, StoredField stored) {
         putField(field, new CachedField(stored.version(), stored.value()));
     }
 

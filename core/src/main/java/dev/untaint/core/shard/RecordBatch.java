@@ -1,22 +1,21 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.codec.ByteWriter;
-import dev.untaint.core.record.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The consecutive records of one append, with the actions that wait for them to be durable. */
 final class RecordBatch {
     final long firstPosition;
-    final List<StreamRecord> records = new ArrayList<>();
     final List<Runnable> waiters = new ArrayList<>();
     final ByteWriter encoded = new ByteWriter(1024);
+    int recordCount;
 
     RecordBatch(long firstPosition) {
         this.firstPosition = firstPosition;
     }
 
     long getLastPosition() {
-        return firstPosition + records.size() - 1;
+        return firstPosition + recordCount - 1;
     }
 }

@@ -138,7 +138,7 @@ final class RepairFollower {
 
     void onChunk(StreamMessage.FeedChunk chunk) {
         if (chunk.feedId().equals(feedId) && chunk.index() == feed.getChunkCount()) {
-            feed.addChunk(chunk.items());
+            feed.addChunk(chunk.items(), session.effects::isKnownAsExecuted);
         }
         advance();
     }

@@ -16,6 +16,7 @@ final class RepairWork {
     private final long startMillis;
     private final int epoch;
     private final StagedFeed feed;
+    private final Sweep sweep;
     private boolean sendsChecked;
     private boolean finished;
 
@@ -25,25 +26,37 @@ final class RepairWork {
         this.startMillis = context.getMonotonicMillis();
         this.epoch = epoch;
         this.feed = feed;
-        compensations = new Compensations(session, context, epoch, feed, this::finishIfDone);
-        resolver = new EffectResolver(session, context, epoch, feed, this::finishIfDone);
+        RepairPacer pacer = new RepairPacer(session, this::resume);
+        compensations = new Compensations(session, context, epoch, feed);
+        sweep = new Sweep(session, context, feed, compensations, pacer, this::resume);
+        resolver = new EffectResolver(session, context, epoch, feed.getEffects(), pacer, this::resume);
     }
 
     void start() {
+        session.cache.addOverlay(feed.getEncoded());
         // Scheduled, so that the calls that the fence held go first.
         session.schedule(0, () -> {
-            compensations.continueSweep();
-            resolver.scheduleBatch();
+            sweep.start();
             session.outbox.dropUndoneEntries(epoch, () -> {
                 sendsChecked = true;
                 finishIfDone();
             });
+            resume();
         });
     }
 
     void onTick(long nowMillis) {
-        compensations.onTick();
+        sweep.onTick();
         resolver.onTick(nowMillis);
+        resume();
+    }
+
+    private void resume() {
+        if (!finished) {
+            resolver.resume();
+            sweep.resume();
+            finishIfDone();
+        }
     }
 
     private void finishIfDone() {
@@ -51,8 +64,12 @@ final class RepairWork {
             finished = true;
             LOG.info("Applied the repair of epoch {} in {} ms", epoch, context.getMonotonicMillis() - startMillis);
             session.stream.append(new StreamRecord.RepairFinished(epoch, session.holds.takeTimedOutRequestIds()));
-            session.stream.flush();
+            session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
             session.repair.onWorkFinished();
         }
+    }
+
+    private void removeOverlayWhenStored() {
+        session.storeWriter.submit(feed::getEncoded, session.cache::removeOverlay);
     }
 }

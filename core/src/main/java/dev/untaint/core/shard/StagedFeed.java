@@ -5,12 +5,12 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +21,30 @@ import org.jspecify.annotations.Nullable;
  * operations, or are used.
  */
 final class StagedFeed {
+    /** A key for the sweep. {@code item} is {@link EncodedCompensations#NONE} if its compensations are decoded. */
+    record StagedKey(String key, int item, List<Compensation> compensations) {
+        boolean isEncoded() {
+            return item != EncodedCompensations.NONE;
+        }
+    }
+
     private final ServiceCode code;
     private final EncodedCompensations encoded = new EncodedCompensations();
     private final Map<String, Map<String, Compensation>> decoded = new HashMap<>();
     /** The decoded keys that the sweep has yet to visit. Some may have no compensations left. */
     private final ArrayDeque<String> unsweptKeys = new ArrayDeque<>();
 
-    private final Long2ObjectLinkedOpenHashMap<FeedItem.MemberEffect> effects = new Long2ObjectLinkedOpenHashMap<>();
+    private final StagedEffects effects;
     /** By key and field: an operation that the compensation needs and the service lacks. */
     private final LinkedHashMap<List<String>, String> missingOperations = new LinkedHashMap<>();
 
     private long chunkCount;
+    private int[] sweepOrder = new int[0];
+    private int sweptCount;
 
     StagedFeed(ServiceCode code) {
         this.code = code;
+        effects = new StagedEffects(code);
     }
 
     long getChunkCount() {
@@ -42,7 +52,7 @@ final class StagedFeed {
     }
 
     /** {@code chunk} is in the format of {@link FeedItem#CHUNK_CODEC}. */
-    void addChunk(byte[] chunk) {
+    void addChunk(byte[] chunk, LongPredicate isEffectExecuted) {
         chunkCount++;
         ByteReader reader = new ByteReader(chunk);
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
@@ -59,7 +69,7 @@ final class StagedFeed {
                 }
                 case FeedItem.Extension extension -> extend(extension);
                 case FeedItem.Withdrawal(String key, String field) -> withdraw(key, field);
-                case FeedItem.MemberEffect effect -> effects.put(effect.effectId(), effect);
+                case FeedItem.MemberEffect effect -> effects.add(effect, isEffectExecuted);
             }
         }
     }
@@ -125,26 +135,25 @@ final class StagedFeed {
     }
 
     boolean hasCompensations() {
-        return !decoded.isEmpty() || !encoded.isEmpty();
+        return !decoded.isEmpty() || encoded.hasPendingKeys();
     }
 
     /** Returns the compensations of {@code key} by field. */
     Map<String, Compensation> getCompensations(String key) {
         Map<String, Compensation> fields = decoded.get(key);
-        if (fields == null) {
-            fields = decodeKey(key);
-            if (!fields.isEmpty()) {
-                unsweptKeys.add(key);
-            }
+        if (fields != null) {
+            return fields;
         }
-        return fields;
-    }
-
-    private Map<String, Compensation> decodeKey(String key) {
-        Map<String, Compensation> fields = encoded.remove(key);
-        if (!fields.isEmpty()) {
-            decoded.put(key, fields);
+        List<Compensation> compensations = encoded.remove(key);
+        if (compensations.isEmpty()) {
+            return Map.of();
         }
+        fields = new LinkedHashMap<>(4);
+        for (Compensation compensation : compensations) {
+            fields.put(compensation.field(), compensation);
+        }
+        decoded.put(key, fields);
+        unsweptKeys.add(key);
         return fields;
     }
 
@@ -153,27 +162,48 @@ final class StagedFeed {
         decoded.remove(key);
     }
 
-    boolean hasUnsweptKeys() {
-        return encoded.hasNextKey() || !unsweptKeys.isEmpty();
+    EncodedCompensations getEncoded() {
+        return encoded;
     }
 
-    /** Makes the sweep visit {@code keys} again. */
-    void returnUnsweptKeys(List<String> keys) {
-        unsweptKeys.addAll(keys);
+    /** Takes the result of {@link EncodedCompensations#sortItems}. Until then the sweep gets only decoded keys. */
+    void setSweepOrder(int[] items) {
+        sweepOrder = items;
     }
 
-    /** Returns the next key for the sweep, which may have been compensated meanwhile, or null if there is none. */
-    @Nullable String takeUnsweptKey() {
-        String key = encoded.takeNextKey();
-        if (key == null) {
-            return unsweptKeys.poll();
+    /** Returns the next pending key for the sweep, or null if there is none now. */
+    @Nullable StagedKey takeUnsweptKey() {
+        for (String key = unsweptKeys.poll(); key != null; key = unsweptKeys.poll()) {
+            Map<String, Compensation> fields = decoded.get(key);
+            if (fields != null) {
+                return new StagedKey(key, EncodedCompensations.NONE, List.copyOf(fields.values()));
+            }
         }
-        decodeKey(key);
-        return key;
+        while (sweptCount < sweepOrder.length) {
+            int item = sweepOrder[sweptCount++];
+            if (encoded.isPending(item)) {
+                List<Compensation> compensations = encoded.decodeChain(item);
+                return new StagedKey(compensations.getFirst().key(), item, compensations);
+            }
+        }
+        return null;
     }
 
-    /** Returns the members' effects that are not resolved, by effect id. */
-    Long2ObjectLinkedOpenHashMap<FeedItem.MemberEffect> getEffects() {
+    /** Returns false once the key has been compensated, or has been decoded, which queues it for the sweep again. */
+    boolean isPending(StagedKey staged) {
+        return staged.isEncoded() ? encoded.isPending(staged.item()) : decoded.containsKey(staged.key());
+    }
+
+    /** The records up to {@code position} have applied the compensations of a pending key. */
+    void markApplied(StagedKey staged, long position) {
+        if (staged.isEncoded()) {
+            encoded.markApplied(staged.item(), position);
+        } else {
+            removeCompensations(staged.key());
+        }
+    }
+
+    StagedEffects getEffects() {
         return effects;
     }
 }

@@ -1,11 +1,13 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.CorruptStoreException;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the tasks that change the store, in order, on a background thread. Durable records collect for a while, so
- * that many writes to a hot field become one.
+ * that many writes to a hot field become one. They wait encoded, which spares the collector.
  *
  * <p>A failed task is retried for as long as the shard runs; meanwhile the backlog grows, and commands are refused.
  * A corrupt store drops all tasks. A crash loses only what the stream still has.
@@ -55,17 +57,25 @@ final class StoreWriter {
 
     /** Writes {@code records}, keeping only the last mutation of each entry. Only for a task. */
     static void writeRecords(Store store, Consumer<BiConsumer<Long, StreamRecord>> records, long lastPosition) {
-        List<Mutation> mutations = new ArrayList<>();
-        records.accept((position, record) -> StoreLayout.forEachMutation(position, record, mutations::add));
-        mutations.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
-        List<Mutation> latest = new ArrayList<>(mutations.size());
-        for (Mutation mutation : mutations) {
-            if (!latest.isEmpty() && Arrays.equals(latest.getLast().key(), mutation.key())) {
-                latest.removeLast();
-            }
-            latest.add(mutation);
+        // Within a table, the mutations of a sweep are in order already, which makes sorting them linear.
+        Int2ObjectArrayMap<List<Mutation>> tables = new Int2ObjectArrayMap<>();
+        Consumer<Mutation> sink =
+                mutation -> addLatest(tables.computeIfAbsent(mutation.key()[0], _ -> new ArrayList<>()), mutation);
+        records.accept((position, record) -> StoreLayout.forEachMutation(position, record, sink));
+        List<Mutation> latest = new ArrayList<>();
+        for (List<Mutation> mutations : tables.values()) {
+            mutations.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
+            mutations.forEach(mutation -> addLatest(latest, mutation));
         }
         store.write(latest, lastPosition);
+    }
+
+    /** Adds {@code mutation}, in place of the last one if that has the same key. */
+    private static void addLatest(List<Mutation> mutations, Mutation mutation) {
+        if (!mutations.isEmpty() && Arrays.equals(mutations.getLast().key(), mutation.key())) {
+            mutations.removeLast();
+        }
+        mutations.add(mutation);
     }
 
     /** Returns a position up to which the store has the records of the current session. */
@@ -78,7 +88,7 @@ final class StoreWriter {
     }
 
     void addRecords(RecordBatch batch) {
-        if (batch.records.isEmpty()) {
+        if (batch.recordCount == 0) {
             return;
         }
         if (collected.isEmpty()) {
@@ -141,8 +151,10 @@ final class StoreWriter {
                 context.store,
                 sink -> {
                     for (RecordBatch batch : batches) {
-                        for (int index = 0; index < batch.records.size(); index++) {
-                            sink.accept(batch.firstPosition + index, batch.records.get(index));
+                        ByteReader reader = new ByteReader(batch.encoded.getArray(), 0, batch.encoded.size());
+                        for (long position = batch.firstPosition; reader.hasRemaining(); position++) {
+                            reader.readLength();
+                            sink.accept(position, StreamRecord.CODEC.read(reader));
                         }
                     }
                 },

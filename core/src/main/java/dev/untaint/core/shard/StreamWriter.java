@@ -61,6 +61,10 @@ final class StreamWriter {
         return lastPosition;
     }
 
+    long getDurablePosition() {
+        return durablePosition;
+    }
+
     long getBacklogBytes() {
         return backlogBytes;
     }
@@ -95,7 +99,7 @@ final class StreamWriter {
         int sizeBefore = batch.encoded.size();
         batch.encoded.writeUnsigned(scratch.size());
         batch.encoded.writeRaw(scratch.getArray(), 0, scratch.size());
-        batch.records.add(record);
+        batch.recordCount++;
         backlogBytes += batch.encoded.size() - sizeBefore;
         return ++lastPosition;
     }
@@ -223,7 +227,7 @@ final class StreamWriter {
                 writerEpoch,
                 ++lastSequence,
                 batch.firstPosition,
-                batch.records.size(),
+                batch.recordCount,
                 batch.encoded.toByteArray(),
                 releaseSent
                         ? context.ids.getLastMillis()

@@ -1,5 +1,6 @@
 package dev.untaint.core.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,13 @@ public interface Store {
     long getAppliedPosition();
 
     byte @Nullable [] get(byte[] key);
+
+    /** Returns the value of each of {@code keys}, or null. It is fastest for keys that are close in the order. */
+    default List<byte @Nullable []> getAll(List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(keys.size());
+        keys.forEach(key -> values.add(get(key)));
+        return values;
+    }
 
     /** Visits the entries whose keys start with {@code prefix}, in unsigned order, until the visitor returns false. */
     void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor);

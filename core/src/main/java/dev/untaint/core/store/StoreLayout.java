@@ -4,6 +4,7 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.ResubmissionProgress;
@@ -49,7 +50,7 @@ public final class StoreLayout {
                             entries.keys().get(index), entries.values().get(index)));
                 }
             }
-            case StreamRecord.QueryBatch _, StreamRecord.Withheld _ -> {}
+            case StreamRecord.QueryBatch _, StreamRecord.Withheld _, StreamRecord.IrreversibleEffects _ -> {}
             case StreamRecord.Resubmitted resubmitted ->
                 sink.accept(
                         new Mutation(Table.RESUBMISSION.createKey(0), PROGRESS_CODEC.encode(resubmitted.progress())));
@@ -63,7 +64,12 @@ public final class StoreLayout {
             case StreamRecord.EffectAttempted attempted ->
                 sink.accept(new Mutation(Table.ATTEMPT.createKey(attempted.effectId()), new byte[0]));
             case StreamRecord.EffectExecuted executed -> removeEffect(executed.effectId(), sink);
-            case StreamRecord.EffectResolved resolved -> removeEffect(resolved.effectId(), sink);
+            case StreamRecord.EffectResolved resolved -> {
+                // Any other status follows an EffectExecuted record, which has removed the entries.
+                if (resolved.status() == EffectStatus.CANCELLED || resolved.status() == EffectStatus.UNKNOWN) {
+                    removeEffect(resolved.effectId(), sink);
+                }
+            }
             case StreamRecord.Activation activation -> {
                 sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
                 sink.accept(createNumber(Table.REPAIR, REPAIR_CHANGED_FIELDS, 0));
@@ -94,8 +100,7 @@ public final class StoreLayout {
     }
 
     public static StoredField readField(Store store, String key, String field) {
-        byte[] value = store.get(createFieldKey(key, field));
-        return value == null ? StoredField.ABSENT : StoredField.CODEC.decode(value);
+        return StoredField.decode(store.get(createFieldKey(key, field)));
     }
 
     /** Returns the key to which an entry belongs, or null if it belongs to the shard as a whole. */

@@ -3,6 +3,7 @@ package dev.untaint.core.store;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A field's value, and the position of its last write or compensation. An absent field has version 0. */
 public record StoredField(long version, Value value) {
@@ -11,6 +12,11 @@ public record StoredField(long version, Value value) {
 
     public static StoredField create(long position, Value value) {
         return value instanceof Value.Absent ? ABSENT : new StoredField(position, value);
+    }
+
+    /** Decodes the value of a store's entry, which is null if there is no entry. */
+    public static StoredField decode(byte @Nullable [] value) {
+        return value == null ? ABSENT : CODEC.decode(value);
     }
 
     public boolean isPresent() {

@@ -6,22 +6,29 @@ import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the chunks of all shards' feeds from compensations and members' effects. The tracer's thread calls it. */
 final class Feeds {
     private static final int MAX_REPAIR_RECORDS_PER_CALL = 16_384;
-    private static final int CHUNKS_PER_THREAD = 16;
+    private static final int SHARDS_PER_THREAD = 16;
+
+    /** The chunks of one call, for each thread. A shard gets at least one, and at most {@link #MAX_SHARD_CHUNKS}. */
+    private static final int CHUNKS_PER_THREAD = 64;
+
+    private static final int MAX_SHARD_CHUNKS = 32;
     /** Sending this many items costs about one unit of work. */
     private static final int ITEMS_PER_UNIT = 8;
 
@@ -131,8 +138,8 @@ final class Feeds {
             RecordView record = reader.read(offsets.getLong(index));
             if (record != null && record.isCompensated()) {
                 markApplied(context.getServiceHash(reader.getShardId()), record);
-            } else if (record != null && record.decode() instanceof StreamRecord.EffectResolved resolved) {
-                resolvedEffectIds.add(resolved.effectId());
+            } else if (record != null) {
+                EffectBatch.forEachStatus(record.decode(), resolved -> resolvedEffectIds.add(resolved.effectId()));
             }
         }
         boolean isComplete = offsets.size() < MAX_REPAIR_RECORDS_PER_CALL;
@@ -140,12 +147,12 @@ final class Feeds {
         return isComplete;
     }
 
-    /** Returns at most one chunk for each shard. If one call cannot serve all, the next starts with the others. */
+    /** Returns the next chunks of each shard, in order. If one call cannot serve all, the next starts with the others. */
     List<TraceOutput.Chunk> createChunks(BitSet readyShardIds, boolean withCompensations) {
         int[] shardIds = IntStream.concat(
                         readyShardIds.stream().filter(shardId -> shardId > lastShardId),
                         readyShardIds.stream().filter(shardId -> shardId <= lastShardId))
-                .limit((long) CHUNKS_PER_THREAD * workers.getParallelism())
+                .limit((long) SHARDS_PER_THREAD * workers.getParallelism())
                 .toArray();
         long itemCount = 0;
         for (int shardId : shardIds) {
@@ -155,12 +162,18 @@ final class Feeds {
                 itemCount += partition.compensations.getQueuedCount(shardId);
             }
         }
-        TraceOutput.@Nullable Chunk[] chunks = new TraceOutput.Chunk[shardIds.length];
+        int maxChunkCount = Math.min(MAX_SHARD_CHUNKS, CHUNKS_PER_THREAD * workers.getParallelism() / shardIds.length);
+        List<List<TraceOutput.Chunk>> chunks = new ArrayList<>(Collections.nCopies(shardIds.length, List.of()));
         workers.runTasks(
                 shardIds.length,
                 itemCount / ITEMS_PER_UNIT,
-                index -> chunks[index] = createChunk(shardIds[index], withCompensations));
-        return Arrays.stream(chunks).filter(Objects::nonNull).toList();
+                index -> chunks.set(
+                        index,
+                        Stream.generate(() -> createChunk(shardIds[index], withCompensations))
+                                .limit(maxChunkCount)
+                                .takeWhile(Objects::nonNull)
+                                .toList()));
+        return chunks.stream().flatMap(List::stream).toList();
     }
 
     private TraceOutput.@Nullable Chunk createChunk(int shardId, boolean withCompensations) {

@@ -272,6 +272,7 @@ class CutoverTest extends ShardFixture {
                 .mapToObj(index -> createCompensation("key" + index, index))
                 .toArray(FeedItem[]::new));
         fenceAndCommit();
+        advance(100);
         assertThat(group.summary).extracting("finishedEpoch", "changedFields").containsExactly(1, keyCount - 1L);
         crashAndRestart();
         assertValue("key2999", 2_999);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -101,8 +103,8 @@ class EffectsTest extends ShardFixture {
     }
 
     private List<EffectStatus> getStatuses() {
-        return group.getRecords(StreamRecord.EffectResolved.class).stream()
-                .map(StreamRecord.EffectResolved::status)
-                .toList();
+        List<EffectStatus> statuses = new ArrayList<>();
+        group.records.forEach(record -> EffectBatch.forEachStatus(record, resolved -> statuses.add(resolved.status())));
+        return statuses;
     }
 }

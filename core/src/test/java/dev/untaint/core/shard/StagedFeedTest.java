@@ -10,10 +10,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class StagedFeedTest {
-    /** The first four have equal hash codes. */
     private static final List<String> KEYS = List.of("AaAa", "AaBB", "BBAa", "BBBB", "x", "y");
 
     @Test
@@ -27,8 +27,10 @@ class StagedFeedTest {
                 String field = "f" + random.nextInt(3);
                 Compensation compensation = new Compensation(key, field, version, new Value.Int(version), List.of());
                 boolean withdrawn = random.nextInt(10) == 0;
-                feed.addChunk(FeedItem.CHUNK_CODEC.encode(
-                        List.of(withdrawn ? new FeedItem.Withdrawal(key, field) : compensation)));
+                feed.addChunk(
+                        FeedItem.CHUNK_CODEC.encode(
+                                List.of(withdrawn ? new FeedItem.Withdrawal(key, field) : compensation)),
+                        _ -> true);
                 expected.computeIfAbsent(key, _ -> new HashMap<>())
                         .compute(field, (_, _) -> withdrawn ? null : compensation);
             }
@@ -36,11 +38,12 @@ class StagedFeedTest {
             assertThat(feed.isObserved("x", List.of(new Op.GetAll()))).isEqualTo(expected.containsKey("x"));
 
             Map<String, Map<String, Compensation>> swept = new HashMap<>();
-            for (String key = feed.takeUnsweptKey(); key != null; key = feed.takeUnsweptKey()) {
-                if (!feed.getCompensations(key).isEmpty()) {
-                    assertThat(swept.put(key, feed.getCompensations(key))).isNull();
-                    feed.removeCompensations(key);
-                }
+            feed.setSweepOrder(feed.getEncoded().sortItems());
+            for (var staged = feed.takeUnsweptKey(); staged != null; staged = feed.takeUnsweptKey()) {
+                var fields = staged.compensations().stream()
+                        .collect(Collectors.toMap(Compensation::field, compensation -> compensation));
+                assertThat(swept.put(staged.key(), fields)).isNull();
+                feed.markApplied(staged, 1);
             }
             assertThat(swept).as("seed %d", seed).isEqualTo(expected);
             assertThat(feed.hasCompensations()).isFalse();

@@ -10,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -68,6 +70,18 @@ public final class RocksStore implements Store, AutoCloseable {
     @Override
     public byte @Nullable [] get(byte[] key) {
         return access(current -> current == null ? null : current.get(key));
+    }
+
+    @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        List<byte @Nullable []> values = new ArrayList<>(Collections.nCopies(keys.size(), null));
+        access(current -> {
+            if (current != null && !keys.isEmpty()) {
+                MergeReader.readValues(current, keys, values);
+            }
+            return null;
+        });
+        return values;
     }
 
     @Override

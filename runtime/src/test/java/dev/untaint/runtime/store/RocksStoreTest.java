@@ -41,6 +41,11 @@ class RocksStoreTest {
                     byte[] prefix = createKey(random, random.nextInt(3));
                     assertThat(scan(store, prefix)).isEqualTo(scan(expected, prefix));
                     assertThat(store.get(prefix)).isEqualTo(expected.get(prefix));
+                    List<byte[]> keys = Stream.generate(() -> createKey(random, 1 + random.nextInt(3)))
+                            .limit(random.nextInt(12))
+                            .toList();
+                    assertThat(store.getAll(keys).toArray())
+                            .isEqualTo(expected.getAll(keys).toArray());
                     assertThat(store.getAppliedPosition()).isEqualTo(expected.getAppliedPosition());
 
                     List<Mutation> mutations = Stream.generate(() -> new Mutation(
@@ -93,6 +98,7 @@ class RocksStoreTest {
             assertThat(store.getAppliedPosition()).isEqualTo(7);
             assertThatThrownBy(() -> store.get(laterKey)).isInstanceOf(CorruptStoreException.class);
             assertThatThrownBy(() -> scan(store, laterKey)).isInstanceOf(CorruptStoreException.class);
+            assertThatThrownBy(() -> store.getAll(List.of(KEY, laterKey))).isInstanceOf(CorruptStoreException.class);
             store.wipe();
             assertEmptyAndWritable(store);
         }

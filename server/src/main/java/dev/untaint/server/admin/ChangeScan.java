@@ -6,6 +6,7 @@ import dev.untaint.core.message.InspectionMessage.KeyResult;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.trace.ClosurePreview;
 import dev.untaint.server.admin.format.Json;
@@ -94,12 +95,14 @@ final class ChangeScan {
         }
         if (kinds.contains(Kind.EFFECT)) {
             source.forEachRecord(
-                    StreamRecord.EffectResolved.class,
-                    (shard, effect) -> addEffect(
-                            shard,
-                            new FeedItem.MemberEffect(
-                                    effect.effectId(), effect.requestId(), effect.type(), effect.payload()),
-                            effect.status()));
+                    StreamRecord.RepairRecord.class,
+                    (shard, record) -> EffectBatch.forEachStatus(
+                            record,
+                            effect -> addEffect(
+                                    shard,
+                                    new FeedItem.MemberEffect(
+                                            effect.effectId(), effect.requestId(), effect.type(), effect.payload()),
+                                    effect.status())));
         }
         if (kinds.contains(Kind.TOP_FIELD) && source.isReplayable()) {
             source.createPreview().visitFields(field -> {

@@ -2,6 +2,7 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import java.util.HashSet;
@@ -25,12 +26,14 @@ final class EffectInvariant implements Invariant {
         Map<Long, List<EffectSink.Delivery>> deliveries =
                 run.deliveries().stream().collect(Collectors.groupingBy(EffectSink.Delivery::effectId));
         Map<Long, StreamRecord.EffectResolved> resolutions = new TreeMap<>();
-        run.forEachRecord(StreamRecord.EffectResolved.class, (durable, resolved) -> {
-            if (resolutions.put(resolved.effectId(), resolved) != null
-                    || durable.timestamp() > run.getDurableState().getDoneTimestamp(resolved.epoch())) {
-                report.accept("an effect is reported twice, or after its repair was done: " + durable);
-            }
-        });
+        run.forEachRecord(
+                StreamRecord.class,
+                (durable, record) -> EffectBatch.forEachStatus(record, resolved -> {
+                    if (resolutions.put(resolved.effectId(), resolved) != null
+                            || durable.timestamp() > run.getDurableState().getDoneTimestamp(resolved.epoch())) {
+                        report.accept("an effect is reported twice, or after its repair was done: " + durable);
+                    }
+                }));
         Set<Long> effectIds = new HashSet<>();
         run.forEachOp(Op.Emit.class, (step, emit) -> {
             if (!effectIds.add(emit.effectId())) {

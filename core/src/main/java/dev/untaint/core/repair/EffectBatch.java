@@ -1,0 +1,99 @@
+package dev.untaint.core.repair;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem.MemberEffect;
+import java.util.function.Consumer;
+
+/**
+ * Builds and reads the compressed form of members' effects, as in {@link StreamRecord.IrreversibleEffects}. Not
+ * thread-safe.
+ *
+ * <pre>
+ * one zstd frame of: format version, then for each effect:
+ *                    request id - the previous request id, effect id - request id, type, payload
+ * </pre>
+ */
+public final class EffectBatch {
+    private static final int FORMAT_VERSION = 1;
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int FULL_BYTES = 32 << 10;
+    private static final int MAX_DECODED_BYTES = 64 << 10;
+
+    /** With up to 3 bytes per character of the type, an effect of this size never exceeds the decoded limit. */
+    private static final int MAX_EFFECT_SIZE = 8 << 10;
+
+    private final ByteWriter writer = new ByteWriter();
+    private long previousRequestId;
+
+    /** Returns whether {@code effect} is small enough for a batch. */
+    public static boolean accepts(MemberEffect effect) {
+        return effect.type().length() + effect.payload().length <= MAX_EFFECT_SIZE;
+    }
+
+    /** Passes each status that {@code record} holds to {@code action}. Most types of record hold none. */
+    public static void forEachStatus(StreamRecord record, Consumer<StreamRecord.EffectResolved> action) {
+        if (record instanceof StreamRecord.EffectResolved resolved) {
+            action.accept(resolved);
+        } else if (record instanceof StreamRecord.IrreversibleEffects(int epoch, byte[] batch)) {
+            forEachEffect(batch, effect -> action.accept(effect.resolve(epoch, EffectStatus.IRREVERSIBLE)));
+        }
+    }
+
+    /** Throws {@link MalformedDataException} if {@code batch} is not a result of {@link #drain}. */
+    public static void forEachEffect(byte[] batch, Consumer<MemberEffect> action) {
+        ByteReader reader = new ByteReader(decompress(batch));
+        int version = reader.readByte();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedDataException("effect batch has format version " + version);
+        }
+        long requestId = 0;
+        while (reader.hasRemaining()) {
+            requestId += reader.readSigned();
+            long effectId = requestId + reader.readSigned();
+            action.accept(new MemberEffect(effectId, requestId, reader.readString(), reader.readBytes()));
+        }
+    }
+
+    public boolean isEmpty() {
+        return writer.size() == 0;
+    }
+
+    public boolean isFull() {
+        return writer.size() >= FULL_BYTES;
+    }
+
+    /** The batch must not be full, and must {@link #accepts accept} {@code effect}. */
+    public void add(MemberEffect effect) {
+        if (isEmpty()) {
+            writer.writeByte(FORMAT_VERSION);
+            previousRequestId = 0;
+        }
+        writer.writeSigned(effect.requestId() - previousRequestId);
+        writer.writeSigned(effect.effectId() - effect.requestId());
+        writer.writeString(effect.type());
+        writer.writeBytes(effect.payload());
+        previousRequestId = effect.requestId();
+    }
+
+    /** Returns the compressed effects, and empties the batch. */
+    public byte[] drain() {
+        byte[] batch = Zstd.compress(writer.toByteArray(), COMPRESSION_LEVEL);
+        writer.clear();
+        return batch;
+    }
+
+    private static byte[] decompress(byte[] batch) {
+        try {
+            return Zstd.decompress(batch, MAX_DECODED_BYTES);
+        } catch (ZstdException | IndexOutOfBoundsException error) {
+            throw new MalformedDataException(
+                    "effect batch is not a zstd frame of at most " + MAX_DECODED_BYTES + " bytes", error);
+        }
+    }
+}
