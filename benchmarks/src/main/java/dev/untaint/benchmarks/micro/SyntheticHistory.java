@@ -2,14 +2,12 @@ package dev.untaint.benchmarks.micro;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -39,25 +37,16 @@ final class SyntheticHistory {
     private final int group;
     private final SplittableRandom random = new SplittableRandom(1);
     private final SplittableRandom extraRandom = new SplittableRandom(2);
-    private final ByteWriter[] buffers = new ByteWriter[SERVICE_COUNT * SHARDS_PER_SERVICE];
-    private final long[] bufferedCounts = new long[buffers.length];
-    private final long[] positions = new long[buffers.length];
     private final long[] balances = new long[SELLER_COUNT];
     private final int[] prices = new int[LISTING_COUNT];
-    private final Sink history;
+    private final StepBuffer steps;
     private long feeTotal;
     private long commandCount;
 
-    /** Takes the arguments of {@code HistoryWriter.append}. */
-    interface Sink {
-        void append(int shardId, long firstPosition, byte[] records, long timeMillis);
-    }
-
-    SyntheticHistory(Topology topology, int group, Sink history) {
+    SyntheticHistory(Topology topology, int group, StepBuffer.Sink history) {
         this.topology = topology;
         this.group = group;
-        this.history = history;
-        Arrays.setAll(buffers, _ -> new ByteWriter());
+        this.steps = new StepBuffer(topology.getShards().size(), history);
     }
 
     static Topology createTopology(int groupCount) {
@@ -190,30 +179,23 @@ final class SyntheticHistory {
         if (topology.getShard(shardId).group() == group) {
             // The admin API lists a request by its root call, which is the step that has an input.
             boolean root = service == RATE_SERVICE;
-            buffers[shardId].writeBytes(StreamRecord.CODEC.encode(new StreamRecord.Step(
-                    request,
-                    root ? "" : "0." + service,
-                    keyPrefix + keyNumber,
-                    "settle",
-                    Ids.getTimeMillis(request.id()),
-                    0,
-                    ops,
-                    root ? new byte[0] : null,
-                    0,
-                    null)));
-            bufferedCounts[shardId]++;
+            steps.add(
+                    shardId,
+                    new StreamRecord.Step(
+                            request,
+                            root ? "" : "0." + service,
+                            keyPrefix + keyNumber,
+                            "settle",
+                            Ids.getTimeMillis(request.id()),
+                            0,
+                            ops,
+                            root ? new byte[0] : null,
+                            0,
+                            null));
         }
     }
 
     private void flush() {
-        long timeMillis = Ids.getTimeMillis(getRequestId(commandCount));
-        for (int shardId = 0; shardId < buffers.length; shardId++) {
-            if (bufferedCounts[shardId] > 0) {
-                history.append(shardId, positions[shardId] + 1, buffers[shardId].toByteArray(), timeMillis);
-                positions[shardId] += bufferedCounts[shardId];
-                bufferedCounts[shardId] = 0;
-                buffers[shardId].clear();
-            }
-        }
+        steps.flush(Ids.getTimeMillis(getRequestId(commandCount)));
     }
 }

@@ -1,15 +1,18 @@
 package dev.untaint.benchmarks.micro;
 
+import dev.untaint.benchmarks.profile.Profile;
+import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.trace.TraceJob;
 import dev.untaint.history.SegmentHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -18,10 +21,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times the tracers of all groups, in one process, on segment stores with a {@link SyntheticHistory}. A run includes
@@ -32,7 +37,8 @@ import org.HdrHistogram.Histogram;
  * </pre>
  *
  * <p>The system properties {@code untouched} and {@code dirty} add that many commands after each settlement: on fields
- * that the repair never touches, and on dirty fields.
+ * that the repair never touches, and on dirty fields. The property {@code profile}, such as {@code full}, selects a
+ * {@link TamberloHistory} instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored.
  */
 public final class TracerBenchmark {
     private static final int FIRST_THREAD_ARGUMENT = 4;
@@ -45,12 +51,18 @@ public final class TracerBenchmark {
     private static final int UNTOUCHED_COUNT = Integer.getInteger("untouched", 0);
     private static final int DIRTY_COUNT = Integer.getInteger("dirty", 0);
 
+    private static final @Nullable String PROFILE_NAME = System.getProperty("profile");
+
+    private final @Nullable Profile profile;
     private final Topology topology;
     private final long commandCount;
     private final int forgedCount;
 
     private TracerBenchmark(int groupCount, long commandCount, int forgedCount) {
-        this.topology = SyntheticHistory.createTopology(groupCount);
+        this.profile = PROFILE_NAME == null ? null : TamberloHistory.scaleProfile(PROFILE_NAME, commandCount);
+        this.topology = profile == null
+                ? SyntheticHistory.createTopology(groupCount)
+                : TamberloHistory.createTopology(profile.cluster(), groupCount);
         this.commandCount = commandCount;
         this.forgedCount = forgedCount;
     }
@@ -65,11 +77,13 @@ public final class TracerBenchmark {
                 new TracerBenchmark(groupCount, Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
         Path directory = Files.createDirectories(Path.of(
                 arguments[0],
-                String.join("-", arguments[1], arguments[2], arguments[3], UNTOUCHED_COUNT + "-" + DIRTY_COUNT)));
-        List<SegmentHistory> histories = IntStream.range(0, groupCount)
-                .parallel()
-                .mapToObj(group -> benchmark.openHistory(directory, group))
-                .toList();
+                String.join(
+                        "-",
+                        arguments[1],
+                        arguments[2],
+                        arguments[3],
+                        Objects.requireNonNullElse(PROFILE_NAME, UNTOUCHED_COUNT + "-" + DIRTY_COUNT))));
+        List<SegmentHistory> histories = benchmark.openHistories(directory);
         try {
             for (int index = FIRST_THREAD_ARGUMENT; index < arguments.length; index++) {
                 benchmark.measureRun(histories, Integer.parseInt(arguments[index]));
@@ -79,28 +93,48 @@ public final class TracerBenchmark {
         }
     }
 
-    private SegmentHistory openHistory(Path directory, int group) {
-        Path checkpoint = directory.resolve("checkpoint-" + group);
-        boolean exists = Files.exists(checkpoint);
-        try {
-            SegmentHistory history = SegmentHistory.open(
+    private List<SegmentHistory> openHistories(Path directory) throws IOException {
+        boolean exists = Files.exists(directory.resolve("checkpoint-0"));
+        List<SegmentHistory> histories = new ArrayList<>();
+        for (int group = 0; group < topology.getGroupCount(); group++) {
+            histories.add(SegmentHistory.open(
                     Files.createTempDirectory(directory, "working-"),
-                    exists ? checkpoint : null,
+                    exists ? directory.resolve("checkpoint-" + group) : null,
                     () -> topology,
                     true,
                     error -> {
                         throw error;
-                    });
-            if (!exists) {
-                SyntheticHistory generator = new SyntheticHistory(topology, group, history::append);
+                    }));
+        }
+        if (!exists) {
+            appendHistory(histories);
+            waitUntilIdle();
+            for (int group = 0; group < histories.size(); group++) {
+                histories
+                        .get(group)
+                        .captureCheckpoint()
+                        .writeTo(Files.createDirectories(directory.resolve("checkpoint-" + group)));
+            }
+        }
+        return histories;
+    }
+
+    private void appendHistory(List<SegmentHistory> histories) {
+        if (profile == null) {
+            IntStream.range(0, histories.size()).parallel().forEach(group -> {
+                SyntheticHistory generator = new SyntheticHistory(topology, group, histories.get(group)::append);
                 generator.appendAttack(forgedCount);
                 generator.appendSettlements(commandCount, UNTOUCHED_COUNT, DIRTY_COUNT);
-                waitUntilIdle();
-                history.captureCheckpoint().writeTo(Files.createDirectories(checkpoint));
-            }
-            return history;
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
+            });
+        } else {
+            StepBuffer.Sink sink = (shardId, firstPosition, records, timeMillis) -> histories
+                    .get(topology.getShard(shardId).group())
+                    .append(shardId, firstPosition, records, timeMillis);
+            new TamberloHistory(
+                            profile,
+                            topology,
+                            new StepBuffer(topology.getShards().size(), sink))
+                    .appendIncident();
         }
     }
 
@@ -114,7 +148,8 @@ public final class TracerBenchmark {
     }
 
     private void measureRun(List<SegmentHistory> histories, int threadCount) {
-        Selector selector = new Selector(SyntheticHistory.ATTACKER, 0, Long.MAX_VALUE, null, null);
+        Selector selector = new Selector(
+                profile == null ? SyntheticHistory.ATTACKER : Workload.ATTACKER, 0, Long.MAX_VALUE, null, null);
         TraceJob job = new TraceJob(selector, 1, List.of(), 0, Long.MAX_VALUE, false);
         TracerGroup.Round round = new TracerGroup.Round();
         List<TracerGroup> groups = new ArrayList<>();
@@ -135,13 +170,12 @@ public final class TracerBenchmark {
             setEndOffsets.accept(index + 1);
             round.run(groups, List.of());
         });
+        long[] lateIds = findLateMemberIds(histories.getFirst());
         double[] lateMillis = measureSortedMillis(
                 LATE_MEMBER_COUNT,
-                index -> round.run(
-                        groups,
-                        List.of(new MemberBatch(
-                                new long[] {SyntheticHistory.getRequestId(forgedCount + index)},
-                                new long[] {SyntheticHistory.getRequestId(0)}))));
+                index -> round.run(groups, List.of(new MemberBatch(new long[] {lateIds[index]}, new long[] {
+                    SyntheticHistory.getRequestId(0)
+                }))));
         TraceCounts counts = groups.stream().map(group -> group.counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
         System.out.printf(
                 Locale.ROOT,
@@ -178,6 +212,18 @@ public final class TracerBenchmark {
                 .mapToLong(index -> offsets.getLong(
                         Math.max(0, offsets.size() - 1 - (TAIL_ROUND_COUNT - index) * TAIL_ROUND_RECORDS)))
                 .toArray();
+    }
+
+    /** Returns requests from the first tenth of the history, so that most of a hot field's records follow them. */
+    private static long[] findLateMemberIds(History history) {
+        LongLinkedOpenHashSet requestIds = new LongLinkedOpenHashSet();
+        history.scan(history.getEndOffset() / 10, history.getEndOffset(), stored -> {
+            if (stored.record() instanceof StreamRecord.Step step) {
+                requestIds.add(step.request().id());
+            }
+            return requestIds.size() < LATE_MEMBER_COUNT;
+        });
+        return requestIds.toLongArray();
     }
 
     private static double[] measureSortedMillis(int count, IntConsumer task) {

@@ -1,0 +1,285 @@
+package dev.untaint.benchmarks.micro;
+
+import dev.untaint.api.CallResult;
+import dev.untaint.api.CommandContext;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.FieldValues;
+import dev.untaint.api.HandlerDefinition;
+import dev.untaint.api.HandlerRef;
+import dev.untaint.api.HttpCall;
+import dev.untaint.api.Operation;
+import dev.untaint.api.ParallelCalls;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import dev.untaint.runtime.handler.JsonCodec;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one call of a {@link TamberloHistory} on the calling thread, and records its steps. It supports what Tamberlo
+ * uses: integers and strings, without delays, HTTP calls or randomness.
+ */
+final class RecordingContext implements CommandContext {
+    private final TamberloHistory history;
+    private final RequestInfo request;
+    private final String callPath;
+    private final HandlerDefinition<?, ?> handler;
+    private final String key;
+    private final Map<String, Value> fields;
+    private final List<Op> ops = new ArrayList<>();
+    private byte @Nullable [] rootInput;
+    private int callCount;
+
+    RecordingContext(
+            TamberloHistory history,
+            RequestInfo request,
+            String callPath,
+            HandlerDefinition<?, ?> handler,
+            String key) {
+        this.history = history;
+        this.request = request;
+        this.callPath = callPath;
+        this.handler = handler;
+        this.key = key;
+        fields = history.getFields(handler.ref().service(), key);
+    }
+
+    @Nullable Object runHandler(@Nullable Object input) {
+        rootInput = callPath.isEmpty() ? JsonCodec.encode(input) : null;
+        try {
+            return invoke(handler, input);
+        } finally {
+            endStep(callPath.isEmpty() ? Outcome.OK : null);
+        }
+    }
+
+    @Override
+    public String key() {
+        return key;
+    }
+
+    @Override
+    public String principal() {
+        return request.principal();
+    }
+
+    @Override
+    public String requestId() {
+        return Ids.formatRequestId(request.id());
+    }
+
+    @Override
+    public Instant now() {
+        return Instant.ofEpochMilli(Ids.getTimeMillis(request.id()));
+    }
+
+    @Override
+    public <T> @Nullable T get(Field<T> field) {
+        ops.add(new Op.Get(field.name(), 1));
+        return decode(field.type(), getValue(field));
+    }
+
+    @Override
+    public FieldValues getAll() {
+        ops.add(new Op.GetAll());
+        Map<String, Value> snapshot = new TreeMap<>(fields);
+        return new FieldValues() {
+            @Override
+            public List<String> names() {
+                return List.copyOf(snapshot.keySet());
+            }
+
+            @Override
+            public <T> @Nullable T get(Field<T> field) {
+                return decode(field.type(), snapshot.getOrDefault(field.name(), Value.ABSENT));
+            }
+        };
+    }
+
+    @Override
+    public boolean atLeast(Field<Long> field, long threshold) {
+        boolean result = getValue(field).isAtLeast(threshold);
+        ops.add(new Op.AtLeast(field.name(), threshold, result));
+        return result;
+    }
+
+    @Override
+    public <T> void set(Field<T> field, T value) {
+        write(new Op.Put(field.name(), getValue(field), encode(value)));
+    }
+
+    @Override
+    public void delete(Field<?> field) {
+        write(new Op.Put(field.name(), getValue(field), Value.ABSENT));
+    }
+
+    @Override
+    public void add(Field<Long> field, long delta) {
+        write(new Op.Add(field.name(), getValue(field), delta));
+    }
+
+    @Override
+    public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
+        T after = operation.body().apply(decode(field.type(), getValue(field)), argument);
+        write(new Op.Apply(field.name(), getValue(field), operation.name(), encode(argument), encode(after)));
+    }
+
+    @Override
+    public <I> String send(CommandRef<I, ?> target, String targetKey, I input, Duration delay) {
+        RequestInfo child = new RequestInfo(history.createId(), request.id(), request.principal(), TraceId.NONE);
+        ops.add(new Op.Send(child.id(), target.service(), targetKey, target.name(), JsonCodec.encode(input), 0));
+        history.addChildRequest(child, target.service(), target.name(), targetKey, input);
+        return Ids.formatRequestId(child.id());
+    }
+
+    @Override
+    public <P> String emit(EffectType<P> type, P payload, Duration delay) {
+        long effectId = history.createId();
+        ops.add(new Op.Emit(effectId, type.name(), JsonCodec.encode(payload), 0));
+        return Ids.formatEffectId(effectId);
+    }
+
+    @Override
+    public <I, O> O call(QueryRef<I, O> target, String targetKey, I input) {
+        return runCall(target, targetKey, input);
+    }
+
+    @Override
+    public <O> O call(QueryRef<Void, O> target, String targetKey) {
+        return runCall(target, targetKey, null);
+    }
+
+    @Override
+    public <I, O> O call(CommandRef<I, O> target, String targetKey, I input) {
+        return runCall(target, targetKey, input);
+    }
+
+    @Override
+    public ParallelCalls parallel() {
+        return new SequentialCalls();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        throw new UnsupportedOperationException("Tamberlo does not call random");
+    }
+
+    @Override
+    public <T> T callOverHttp(HttpCall<T> call) {
+        throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        throw new UnsupportedOperationException("Tamberlo does not call sleep");
+    }
+
+    private <I> @Nullable Object invoke(HandlerDefinition<I, ?> definition, @Nullable Object input) {
+        I typedInput = definition.ref().inputType().cast(input);
+        return switch (definition) {
+            case HandlerDefinition.Query<I, ?> query -> query.handler().handle(this, typedInput);
+            case HandlerDefinition.Command<I, ?> command -> command.handler().handle(this, typedInput);
+        };
+    }
+
+    private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
+        endStep(null);
+        String path = (callPath.isEmpty() ? "" : callPath + ".") + callCount++;
+        var callee = new RecordingContext(
+                history, request, path, history.getHandler(target.service(), target.name()), targetKey);
+        return target.outputType().cast(callee.runHandler(input));
+    }
+
+    private void endStep(@Nullable Outcome outcome) {
+        if (ops.isEmpty() && rootInput == null && outcome == null) {
+            return;
+        }
+        long timeMillis = Ids.getTimeMillis(request.id());
+        long dueMillis = rootInput != null && request.parentId() != Ids.NONE ? timeMillis : 0;
+        history.addStep(
+                handler.ref().service(),
+                new StreamRecord.Step(
+                        request,
+                        callPath,
+                        key,
+                        handler.ref().name(),
+                        timeMillis,
+                        0,
+                        ops,
+                        rootInput,
+                        dueMillis,
+                        outcome));
+        ops.clear();
+        rootInput = null;
+    }
+
+    private Value getValue(Field<?> field) {
+        return fields.getOrDefault(field.name(), Value.ABSENT);
+    }
+
+    private void write(Op.Write op) {
+        ops.add(op);
+        fields.put(op.field(), op.after());
+    }
+
+    private static Value encode(Object object) {
+        return object instanceof Long number
+                ? new Value.Int(number)
+                : new Value.Bytes(((String) object).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static <T> @Nullable T decode(ValueType<T> type, Value value) {
+        Object object = switch (value) {
+            case Value.Absent _ -> null;
+            case Value.Int(long number) -> number;
+            case Value.Bytes(byte[] bytes) -> new String(bytes, StandardCharsets.UTF_8);
+        };
+        return type.javaType().cast(object);
+    }
+
+    private final class SequentialCalls implements ParallelCalls {
+        private final List<Runnable> calls = new ArrayList<>();
+
+        @Override
+        public <I, O> CallResult<O> add(CommandRef<I, O> target, String targetKey, I input) {
+            return addCall(target, targetKey, input);
+        }
+
+        @Override
+        public <I, O> CallResult<O> add(QueryRef<I, O> target, String targetKey, I input) {
+            return addCall(target, targetKey, input);
+        }
+
+        @Override
+        public <O> CallResult<O> add(QueryRef<Void, O> target, String targetKey) {
+            return addCall(target, targetKey, null);
+        }
+
+        @Override
+        public void join() {
+            calls.forEach(Runnable::run);
+        }
+
+        private <O> CallResult<O> addCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
+            List<O> results = new ArrayList<>(1);
+            calls.add(() -> results.add(runCall(target, targetKey, input)));
+            return results::getFirst;
+        }
+    }
+}
