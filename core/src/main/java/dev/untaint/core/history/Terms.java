@@ -33,6 +33,10 @@ public final class Terms {
         return ByteSlice.computeHash(keyTerm, field);
     }
 
+    public static long ofField(long keyTerm, byte[] field) {
+        return ByteSlice.computeHash(keyTerm, field);
+    }
+
     public static long ofField(long keyTerm, ByteSlice field) {
         return field.computeHash(keyTerm);
     }

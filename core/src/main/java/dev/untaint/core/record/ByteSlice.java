@@ -1,5 +1,6 @@
 package dev.untaint.core.record;
 
+import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.ByteReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -21,8 +22,12 @@ public final class ByteSlice {
 
     /** Returns a 64-bit hash that is part of the stored format. It is not cryptographic. */
     public static long computeHash(long seed, String text) {
+        return computeHash(seed, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static long computeHash(long seed, byte[] utf8) {
         ByteSlice slice = new ByteSlice();
-        slice.bytes = text.getBytes(StandardCharsets.UTF_8);
+        slice.bytes = utf8;
         slice.length = slice.bytes.length;
         return slice.computeHash(seed);
     }
@@ -44,6 +49,12 @@ public final class ByteSlice {
 
     public boolean contentEquals(byte[] other) {
         return Arrays.equals(bytes, offset, offset + length, other, 0, other.length);
+    }
+
+    /** Writes the content as {@link ByteWriter#writeBytes} would. */
+    public void writeTo(ByteWriter writer) {
+        writer.writeUnsigned(length);
+        writer.writeRaw(bytes, offset, length);
     }
 
     public byte[] toByteArray() {

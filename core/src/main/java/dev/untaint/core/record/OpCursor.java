@@ -174,11 +174,26 @@ public final class OpCursor {
         return createdId;
     }
 
+    /** Returns the delta of an add, or the threshold of an at_least. */
+    public long getNumber() {
+        return number;
+    }
+
+    /** Returns the result of an at_least. */
+    public boolean getResult() {
+        return getBeforeType() != 0;
+    }
+
+    /** Returns the value before a write. */
+    public Value decodeBefore() {
+        return before.decode();
+    }
+
     public Op decode() {
         return switch (getKind()) {
             case GET -> new Op.Get(field.toString(), number);
             case GET_ALL -> new Op.GetAll();
-            case AT_LEAST -> new Op.AtLeast(field.toString(), number, getBeforeType() != 0);
+            case AT_LEAST -> new Op.AtLeast(field.toString(), number, getResult());
             case PUT -> new Op.Put(field.toString(), before.decode(), after.decode());
             case ADD -> new Op.Add(field.toString(), before.decode(), number);
             case APPLY ->

@@ -73,25 +73,37 @@ final class Compensations {
     /** Takes the result of a complete fold. */
     void update(int row, Timeline timeline, boolean isRetained) {
         FoldState state = timeline.getResumeState();
-        boolean wasDirty = isDirty(row);
-        setDirty(row, false);
         if (!state.isDirty()) {
             timeline.sentEndOffset = 0;
-            if (wasDirty) {
-                enqueue(row);
-            }
+            markClean(row);
             return;
         }
-        boolean changed = moveTo(row, timeline.getShardId()) || !wasDirty || hasFlag(row, IN_TIMELINE);
-        setDirty(row, true);
-        setFlag(row, IN_TIMELINE, isRetained && state.isSymbolic());
-        if (hasFlag(row, IN_TIMELINE)) {
+        boolean changed = markDirty(row, timeline.getShardId());
+        if (isRetained && state.isSymbolic()) {
+            setFlag(row, IN_TIMELINE, true);
             changed = true;
         } else {
             timeline.sentEndOffset = 0;
-            changed |= storeEncoding(row, timeline, state);
+            List<FeedItem.OperationCall> operations = new ArrayList<>();
+            if (state.isSymbolic()) {
+                timeline.collectOperations(state.getSymbolicOffset(), Long.MAX_VALUE, operations);
+            }
+            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations);
         }
         if (changed) {
+            enqueue(row);
+        }
+    }
+
+    /** Takes the result of a counter that has no gap. */
+    void update(int row, Counter counter) {
+        Value clean = counter.findCleanValue();
+        if (clean == null) {
+            markClean(row);
+            return;
+        }
+        boolean changed = markDirty(row, counter.summary.lastShardId);
+        if (storeEncoding(row, counter.summary.lastWritePosition, clean, List.of()) || changed) {
             enqueue(row);
         }
     }
@@ -202,15 +214,31 @@ final class Compensations {
         return new FeedItem.Withdrawal(name.getKey(), name.getField());
     }
 
-    /** Returns whether the encoding has changed. */
-    private boolean storeEncoding(int row, Timeline timeline, FoldState state) {
-        List<FeedItem.OperationCall> operations = new ArrayList<>();
-        if (state.isSymbolic()) {
-            timeline.collectOperations(state.getSymbolicOffset(), Long.MAX_VALUE, operations);
+    private void markClean(int row) {
+        if (isDirty(row)) {
+            setDirty(row, false);
+            enqueue(row);
         }
+    }
+
+    /** Returns whether the feed needs the compensation even if its encoding is unchanged. */
+    private boolean markDirty(int row, int shardId) {
+        boolean wasEncoded = isDirty(row) && !hasFlag(row, IN_TIMELINE);
+        if (wasEncoded && shardId == getShardId(row)) {
+            return false;
+        }
+        setDirty(row, false);
+        moveTo(row, shardId);
+        setDirty(row, true);
+        setFlag(row, IN_TIMELINE, false);
+        return true;
+    }
+
+    /** Returns whether the encoding has changed. */
+    private boolean storeEncoding(int row, long version, Value clean, List<FeedItem.OperationCall> operations) {
         writer.clear();
-        writer.writeSigned(timeline.getVersion());
-        VALUE_CODEC.write(writer, state.getClean());
+        writer.writeSigned(version);
+        VALUE_CODEC.write(writer, clean);
         OPERATIONS_CODEC.write(writer, operations);
         long address = table.get(row, Column.COMPENSATION_ADDRESS);
         if (address != ByteArena.NONE && encodings.contentEquals(address, writer.getArray(), writer.size())) {
@@ -220,16 +248,14 @@ final class Compensations {
         return true;
     }
 
-    /** Returns whether the field was on another shard. */
-    private boolean moveTo(int row, int shardId) {
+    private void moveTo(int row, int shardId) {
         if (shardId == getShardId(row)) {
-            return false;
+            return;
         }
         if (hasFlag(row, SENT)) {
             getQueue(row).movedRows.enqueue(row);
         }
         table.set(row, Column.FEED_STATE, (table.get(row, Column.FEED_STATE) & APPLIED) | shardId);
-        return true;
     }
 
     private void setDirty(int row, boolean dirty) {

@@ -24,6 +24,7 @@ final class EventLoader {
     private final LongArrayList sharedOffsets = new LongArrayList();
 
     private long sharedKeyTerm;
+    private final LongArrayList counterOffsets = new LongArrayList();
 
     EventLoader(TraceContext context) {
         this.context = context;
@@ -55,7 +56,7 @@ final class EventLoader {
      */
     long findOffsets(FieldName name, long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
         offsets.clear();
-        if (!sharedOffsets.isEmpty() && name.keyTerm == sharedKeyTerm && fromOffset == sharedOffsets.getLong(0)) {
+        if (!sharedOffsets.isEmpty() && name.keyTerm == sharedKeyTerm && fromOffset == sharedOffsets.getLong(0) && toOffset == context.endOffset) {
             offsets.addAll(sharedOffsets);
             return toOffset;
         }
@@ -96,6 +97,25 @@ final class EventLoader {
                 block.addOp(offset, requestId, removalEpoch, op);
             }
         }
+    }
+
+    /** Adds up to {@code maxCount} records from the start of {@code gap}. It stops once the field is no counter. */
+    Counter.Page summarizeRecords(FieldName name, Counter.Gap gap, int maxCount, CounterSummary summary) {
+        long toOffset = findOffsets(name, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets);
+        int index = 0;
+        for (; index < counterOffsets.size() && summary.isCounter; index++) {
+            long offset = counterOffsets.getLong(index);
+            RecordView record = readKeyRecord(name, offset);
+            if (record == null) {
+                continue;
+            }
+            for (OpCursor op = record.rewindOps(); op.next(); ) {
+                if (op.getKind().hasField() && op.getField().contentEquals(name.field)) {
+                    summary.addOp(op, reader, offset);
+                }
+            }
+        }
+        return new Counter.Page(toOffset, index);
     }
 
     /** Returns whether the record at {@code offset} exists, and has {@code epoch} or a later one. */

@@ -16,7 +16,7 @@ final class FieldName {
         this.key = key;
         this.field = field;
         this.keyTerm = keyTerm;
-        this.fieldTerm = Terms.ofField(keyTerm, getField());
+        this.fieldTerm = Terms.ofField(keyTerm, field);
     }
 
     String getKey() {

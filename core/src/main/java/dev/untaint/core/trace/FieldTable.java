@@ -2,7 +2,6 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.Terms;
-import dev.untaint.core.record.ByteSlice;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -54,9 +53,9 @@ final class FieldTable {
                 Terms.ofField(keys.get(keyRow, KEY_TERM), field), keyRow, field.getBytes(StandardCharsets.UTF_8));
     }
 
-    int findOrAddField(int keyRow, ByteSlice field) {
+    int findOrAddField(int keyRow, long fieldTerm, byte[] field) {
         int fieldCount = getFieldCount();
-        int row = fields.findOrAdd(Terms.ofField(keys.get(keyRow, KEY_TERM), field), keyRow, field.toByteArray());
+        int row = fields.findOrAdd(fieldTerm, keyRow, field);
         if (row == fieldCount) {
             set(row, Column.START_OFFSET, Long.MAX_VALUE);
             set(row, Column.LINK, getLastField(keyRow) + 1L);

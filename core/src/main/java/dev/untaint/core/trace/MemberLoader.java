@@ -6,7 +6,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ final class MemberLoader {
     private final Partitions partitions;
     private final Feeds feeds;
     private final List<Task> tasks = new ArrayList<>();
-    private final LongArrayList[] offsetsByPartition = new LongArrayList[Partitions.COUNT];
     private long firstWriteOffset = Long.MAX_VALUE;
 
     MemberLoader(TraceContext context, Workers workers, Partitions partitions, Feeds feeds) {
@@ -33,7 +31,6 @@ final class MemberLoader {
         this.workers = workers;
         this.partitions = partitions;
         this.feeds = feeds;
-        Arrays.setAll(offsetsByPartition, _ -> new LongArrayList());
     }
 
     long getFirstWriteOffset() {
@@ -74,28 +71,22 @@ final class MemberLoader {
     }
 
     private long mergeResults(int taskCount) {
-        long work = 0;
+        List<MemberWrites[]> writes = new ArrayList<>();
         for (Task task : tasks.subList(0, taskCount)) {
-            for (int index = 0; index < task.writeOffsets.size(); index++) {
-                long offset = task.writeOffsets.getLong(index);
-                firstWriteOffset = Math.min(firstWriteOffset, offset);
-                offsetsByPartition[task.partitionIndexes.getInt(index)].add(offset);
-            }
+            firstWriteOffset = Math.min(firstWriteOffset, task.firstWriteOffset);
             context.members.addFound(task.children);
             feeds.addEffects(task.effects);
-            work += task.writeOffsets.size();
-            task.writeOffsets.clear();
-            task.partitionIndexes.clear();
+            writes.add(task.writesByPartition);
         }
-        return work == 0 ? 0 : work + partitions.addWrites(offsetsByPartition);
+        return partitions.addWrites(writes);
     }
 
     private static final class Task {
         final Candidates children = new Candidates();
         final EffectBuffer effects = new EffectBuffer();
         final BitSet writtenShardIds = new BitSet();
-        final LongArrayList writeOffsets = new LongArrayList();
-        final IntArrayList partitionIndexes = new IntArrayList();
+        final MemberWrites[] writesByPartition = new MemberWrites[Partitions.COUNT];
+        long firstWriteOffset = Long.MAX_VALUE;
 
         private final TraceContext context;
         private final HistoryReader reader;
@@ -105,6 +96,7 @@ final class MemberLoader {
         Task(TraceContext context) {
             this.context = context;
             this.reader = context.history.createReader();
+            Arrays.setAll(writesByPartition, _ -> new MemberWrites());
         }
 
         void loadMembers(long[] requestIds, int from, int to) {
@@ -139,8 +131,9 @@ final class MemberLoader {
                 long serviceHash = context.getServiceHash(
                         context.topology.getShard(reader.getShardId()).id());
                 writtenShardIds.set(reader.getShardId());
-                writeOffsets.add(offset);
-                partitionIndexes.add(Partitions.getIndex(Terms.ofKey(serviceHash, step.getKey())));
+                firstWriteOffset = Math.min(firstWriteOffset, offset);
+                long keyTerm = Terms.ofKey(serviceHash, step.getKey());
+                writesByPartition[Partitions.getIndex(keyTerm)].addStep(offset, serviceHash, keyTerm, step);
             }
         }
 

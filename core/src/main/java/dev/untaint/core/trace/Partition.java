@@ -1,28 +1,22 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.history.HistoryReader;
-import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
-import dev.untaint.core.record.OpCursor;
-import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.trace.FieldTable.Column;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The tainted fields of the keys with one range of hashes. Partitions share nothing that changes during a phase, so
  * they run in parallel, each on one thread at a time.
  *
- * <p>Most fields have a few records, so their timelines are transient, and are loaded again for each fold. A timeline
+ * <p>A field is one of the {@link Counters} for as long as it can be, and else is folded. Most such fields have a few records, so their timelines are transient, and are loaded again for each fold. A timeline
  * is retained once the reads for its field exceed {@link #MAX_TRANSIENT_RECORDS}. A field is either in the queue, or
  * its compensation is current and no surviving step observes a difference in it.
  */
-final class Partition {
+final class Partition implements MemberWrites.Visitor {
     private static final int MAX_TRANSIENT_RECORDS = 40;
     /** A symbolic compensation of a larger timeline may need several feed items, so the timeline is retained. */
     private static final int MAX_TRANSIENT_SYMBOLIC_BYTES = 16 << 10;
@@ -32,6 +26,7 @@ final class Partition {
     final FieldTable table = new FieldTable();
     final Fold fold;
     final Compensations compensations;
+    final Counters counters;
     /** Retained timelines that the last phase suspended before a large gap. */
     final List<Timeline> unloadedTimelines = new ArrayList<>();
 
@@ -42,11 +37,14 @@ final class Partition {
     private final Int2LongLinkedOpenHashMap uncheckedScans = new Int2LongLinkedOpenHashMap();
 
     private long timelineBytes;
+    /** The first row that the current call of {@link #addWrites} has added. */
+    private int firstNewRow;
 
     Partition(TraceContext context) {
         this.context = context;
         fold = new Fold(context);
         compensations = new Compensations(table, queue, timelines);
+        counters = new Counters(context, table, queue, fold, compensations);
     }
 
     /** Returns the offset of the first pending work, or {@link FieldQueue#EMPTY}. */
@@ -60,11 +58,13 @@ final class Partition {
      * Registers the writes of members' steps. New fields are folded at once, while their records are in the processor's
      * cache. Other fields are queued, so that several writes cause one fold.
      */
-    void addWrites(LongArrayList stepOffsets, long maxWork) {
+    void addWrites(List<MemberWrites> buffers, long maxWork) {
         fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
-        int firstNewRow = table.getFieldCount();
-        for (int index = 0; index < stepOffsets.size(); index++) {
-            addStepWrites(stepOffsets.getLong(index), firstNewRow);
+        firstNewRow = table.getFieldCount();
+        long stepCount = 0;
+        for (MemberWrites writes : buffers) {
+            stepCount += writes.getStepCount();
+            writes.drain(this);
         }
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (fold.hasBudget()) {
@@ -78,16 +78,38 @@ final class Partition {
             }
         }
         fold.loader.clearSharedOffsets();
-        fold.addWork(stepOffsets.size());
+        fold.addWork(stepCount);
+    }
+
+    @Override
+    public int visitKey(long serviceHash, long keyTerm, byte[] key) {
+        return table.findOrAddKey(keyTerm, serviceHash, key);
+    }
+
+    @Override
+    public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
+        int fieldCount = table.getFieldCount();
+        int row = table.findOrAddField(keyRow, fieldTerm, field);
+        long cleanOffset = context.earlierClosures.findCleanOffset(offset);
+        table.set(row, Column.START_OFFSET, Math.min(cleanOffset, table.get(row, Column.START_OFFSET)));
+        table.set(row, Column.LAST_TAINT_OFFSET, Math.max(offset, table.get(row, Column.LAST_TAINT_OFFSET)));
+        if (row == fieldCount) {
+            counters.addField(row, offset, delta);
+        } else if (!counters.addWrite(row, offset, delta) && row < firstNewRow) {
+            Timeline timeline = timelines.get(row);
+            if (timeline != null) {
+                timeline.removeStep(offset, cleanOffset);
+            }
+            queue.add(row, offset);
+        }
     }
 
     /** Folds the fields that are queued up to {@code horizonOffset}, and accepts their readers up to it. */
     void sweep(long horizonOffset, int maxAcceptedCount, long maxWork) {
         fold.startPhase(horizonOffset, maxAcceptedCount, maxWork);
-        int unloadedCount = unloadedTimelines.size();
         while (queue.getFirstOffset() <= horizonOffset
                 && fold.hasBudget()
-                && unloadedTimelines.size() == unloadedCount) {
+                && unloadedTimelines.isEmpty() && counters.unloaded.isEmpty()) {
             foldField(queue.removeFirst());
         }
         while (!uncheckedScans.isEmpty()
@@ -136,32 +158,8 @@ final class Partition {
                 + queue.getAllocatedBytes()
                 + compensations.getAllocatedBytes()
                 + fold.keyScans.getAllocatedBytes()
+                + counters.getAllocatedBytes()
                 + timelineBytes;
-    }
-
-    private void addStepWrites(long offset, int firstNewRow) {
-        HistoryReader reader = fold.loader.reader;
-        RecordView step = Objects.requireNonNull(reader.read(offset), "the history of an open repair does not expire");
-        long serviceHash = context.getServiceHash(reader.getShardId());
-        int keyRow = table.findOrAddKey(
-                Terms.ofKey(serviceHash, step.getKey()),
-                serviceHash,
-                step.getKey().toByteArray());
-        long cleanOffset = context.earlierClosures.findCleanOffset(offset);
-        for (OpCursor op = step.rewindOps(); op.next(); ) {
-            if (op.getKind().hasField() && !op.getKind().isRead()) {
-                int row = table.findOrAddField(keyRow, op.getField());
-                table.set(row, Column.START_OFFSET, Math.min(cleanOffset, table.get(row, Column.START_OFFSET)));
-                table.set(row, Column.LAST_TAINT_OFFSET, Math.max(offset, table.get(row, Column.LAST_TAINT_OFFSET)));
-                if (row < firstNewRow) {
-                    Timeline timeline = timelines.get(row);
-                    if (timeline != null) {
-                        timeline.removeStep(offset, cleanOffset);
-                    }
-                    queue.add(row, offset);
-                }
-            }
-        }
     }
 
     private boolean continuesKey(int row) {
@@ -170,6 +168,9 @@ final class Partition {
 
     /** Returns whether the fold is complete. Otherwise the field is queued again. */
     private boolean foldField(int row) {
+        if (counters.advance(row)) {
+            return !queue.contains(row);
+        }
         Timeline timeline = timelines.get(row);
         boolean isRetained = timeline != null;
         if (timeline == null) {

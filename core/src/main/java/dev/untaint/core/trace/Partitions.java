@@ -74,25 +74,29 @@ final class Partitions {
         return firstOffset;
     }
 
-    /** Registers members' steps, which are given for each partition index. Returns the work done. */
-    long addWrites(LongArrayList[] stepOffsets) {
+    /** Drains the buffers of some tasks, each of which has one for each partition index. Returns the work done. */
+    long addWrites(List<MemberWrites[]> buffersByTask) {
         IntArrayList indexes = new IntArrayList();
+        int[] stepCounts = new int[COUNT];
         long stepCount = 0;
         for (int index = 0; index < COUNT; index++) {
-            if (!stepOffsets[index].isEmpty()) {
+            for (MemberWrites[] buffers : buffersByTask) {
+                stepCounts[index] += buffers[index].getStepCount();
+            }
+            if (stepCounts[index] > 0) {
                 indexes.add(index);
-                stepCount += stepOffsets[index].size();
+                stepCount += stepCounts[index];
             }
         }
         // The partition of a hot key starts first, or the other threads would wait for it.
-        indexes.sort((int left, int right) -> Integer.compare(stepOffsets[right].size(), stepOffsets[left].size()));
+        indexes.sort((int left, int right) -> Integer.compare(stepCounts[right], stepCounts[left]));
         List<Partition> active = indexes.intStream().mapToObj(this::getOrCreate).toList();
         workers.runTasks(active.size(), 4 * stepCount, task -> {
-            LongArrayList offsets = stepOffsets[indexes.getInt(task)];
-            active.get(task).addWrites(offsets, getTaskWork(active.size()));
-            offsets.clear();
+            int index = indexes.getInt(task);
+            List<MemberWrites> buffers = buffersByTask.stream().map(all -> all[index]).toList();
+            active.get(task).addWrites(buffers, getTaskWork(active.size()));
         });
-        return finishPhase(active);
+        return stepCount + finishPhase(active);
     }
 
     /** Runs one phase of the sweep, and adds the members that it finds. Returns the work done. */
@@ -149,16 +153,48 @@ final class Partitions {
         int unloadedCount = 0;
         for (Partition partition : active) {
             work += partition.fold.getWork();
-            unloadedCount += partition.unloadedTimelines.size();
+            unloadedCount += partition.unloadedTimelines.size() + partition.counters.unloaded.size();
             context.members.addFound(partition.fold.candidates);
         }
         for (Partition partition : active) {
             for (Timeline timeline : partition.unloadedTimelines) {
                 work += loadInParallel(partition, timeline, MAX_TASK_WORK * workers.getParallelism() / unloadedCount);
             }
+            for (Counters.Unloaded unloaded : partition.counters.unloaded) {
+                work += summarizeInParallel(unloaded.name(), unloaded.counter(), Math.ceilDiv(MAX_TASK_WORK, unloadedCount));
+            }
             partition.unloadedTimelines.clear();
+            partition.counters.unloaded.clear();
         }
         return work;
+    }
+
+    /** Each thread adds one page of its own range of offsets to a hot counter, which stays queued. */
+    private long summarizeInParallel(FieldName name, Counter counter, int pageRecords) {
+        if (!counter.hasGaps()) {
+            return 0;
+        }
+        List<Counter.Gap> gaps = counter.takeGaps(workers.getParallelism());
+        CounterSummary[] summaries = new CounterSummary[gaps.size()];
+        Counter.Page[] pages = new Counter.Page[gaps.size()];
+        createLoaders(gaps.size());
+        workers.runTasks(gaps.size(), pageRecords, task -> {
+            summaries[task] = new CounterSummary();
+            pages[task] = loaders.get(task).summarizeRecords(name, gaps.get(task), pageRecords, summaries[task]);
+        });
+        long work = 0;
+        for (int task = gaps.size() - 1; task >= 0; task--) {
+            counter.summary.addAll(summaries[task]);
+            counter.returnGap(gaps.get(task), pages[task]);
+            work += pages[task].recordCount();
+        }
+        return work;
+    }
+
+    private void createLoaders(int count) {
+        while (loaders.size() < count) {
+            loaders.add(new EventLoader(context));
+        }
     }
 
     /** Loads the next records of one field on all threads, because a hot counter can have millions. */
@@ -170,9 +206,7 @@ final class Partitions {
         int blockSize = Timeline.MAX_BLOCK_EVENTS;
         EventBlock[] blocks = new EventBlock[Math.max(1, Math.ceilDiv(offsets.size(), blockSize))];
         int taskCount = Math.min(blocks.length, workers.getParallelism());
-        while (loaders.size() < taskCount) {
-            loaders.add(new EventLoader(context));
-        }
+        createLoaders(taskCount);
         workers.runTasks(taskCount, offsets.size(), task -> {
             for (int blockIndex = task; blockIndex < blocks.length; blockIndex += taskCount) {
                 int start = blockIndex * blockSize;

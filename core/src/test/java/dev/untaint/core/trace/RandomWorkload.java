@@ -1,5 +1,6 @@
 package dev.untaint.core.trace;
 
+import java.util.EnumSet;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
@@ -25,7 +26,9 @@ final class RandomWorkload {
         EXTREME,
         APPLY,
         SEND,
-        EMIT
+        EMIT,
+        DISTANT_AT_LEAST,
+        LARGE_ADD
     }
 
     private final TestCluster cluster;
@@ -33,6 +36,7 @@ final class RandomWorkload {
     private final int keyCount;
     private final int fieldCount;
     private final int principalCount;
+    private long distantThreshold;
     /** For each field index, the actions to draw from, so that some fields are counters and others lists. */
     private final List<List<Action>> actionsByField = new ArrayList<>();
 
@@ -48,13 +52,25 @@ final class RandomWorkload {
         int[] weights = {0, 0, 0, 1, 1, 3, 10, 200};
         for (int field = 0; field < fieldCount; field++) {
             List<Action> actions = new ArrayList<>(List.of(Action.ADD));
-            for (Action action : Action.values()) {
+            for (Action action : EnumSet.range(Action.GET, Action.EMIT)) {
                 boolean isRare = action == Action.SEND || action == Action.GET_ALL;
                 actions.addAll(Collections.nCopies(weights[random.nextInt(weights.length - (isRare ? 2 : 0))], action));
             }
             actions.addAll(Collections.nCopies(
                     random.nextBoolean() ? 400 : 0, random.nextInt(4) == 0 ? Action.APPLY : Action.ADD));
             actionsByField.add(actions);
+        }
+    }
+
+    /** Makes all fields but the first, which spreads the taint, counters that rarely or never have other operations. */
+    void useCounters() {
+        distantThreshold = 1L << random.nextInt(8);
+        actionsByField.set(0, List.of(Action.GET, Action.SET, Action.SET));
+        for (List<Action> actions : actionsByField.subList(1, fieldCount)) {
+            actions.clear();
+            actions.addAll(Collections.nCopies(200, Action.ADD));
+            actions.addAll(Collections.nCopies(random.nextInt(100), Action.DISTANT_AT_LEAST));
+            actions.addAll(Collections.nCopies(random.nextInt(3), Action.values()[random.nextInt(Action.values().length)]));
         }
     }
 
@@ -135,6 +151,8 @@ final class RandomWorkload {
                 case APPLY -> step.apply(field, random.nextInt(5));
                 case SEND -> start(step.send());
                 case EMIT -> step.emit();
+                case DISTANT_AT_LEAST -> step.atLeast(field, (random.nextBoolean() ? 1 : -1) * distantThreshold);
+                case LARGE_ADD -> step.add(field, random.nextLong() >> random.nextInt(5));
             }
         }
     }

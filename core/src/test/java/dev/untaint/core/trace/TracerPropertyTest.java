@@ -28,11 +28,11 @@ class TracerPropertyTest {
     private static final int SEED_FACTOR = Integer.getInteger("untaint.seedFactor", 1);
 
     @ParameterizedTest
-    @CsvSource({"20, 1500", "150, 500", "2000, 50"})
-    void repairsMatchTheOracle(int stepCount, int seedCount) {
+    @CsvSource({"20, 1500, false", "150, 500, false", "2000, 50, false", "30, 1000, true", "200, 400, true", "2000, 30, true"})
+    void repairsMatchTheOracle(int stepCount, int seedCount, boolean usesCounters) {
         for (int seed = 0; seed < seedCount * SEED_FACTOR; seed++) {
             try {
-                runRepairs(seed, stepCount, false);
+                runRepairs(seed, stepCount, usesCounters, false);
             } catch (AssertionError | RuntimeException error) {
                 throw new AssertionError("seed " + seed + " with stepCount " + stepCount + " failed", error);
             }
@@ -42,17 +42,20 @@ class TracerPropertyTest {
     @Test
     void resultsDoNotDependOnThreadScheduling() {
         for (int seed = 0; seed < 3; seed++) {
-            assertThat(runRepairs(seed, 15_000, true)).isEqualTo(runRepairs(seed, 15_000, false));
+            assertThat(runRepairs(seed, 15_000, false, true)).isEqualTo(runRepairs(seed, 15_000, false, false));
         }
     }
 
     /** Returns the members of all repairs and their causes. */
-    private static List<String> runRepairs(int seed, int stepCount, boolean usesThreads) {
+    private static List<String> runRepairs(int seed, int stepCount, boolean usesCounters, boolean usesThreads) {
         Random random = new Random(new Random(seed).nextLong() + stepCount);
         int groupCount = 1 + random.nextInt(3);
         TestCluster cluster = new TestCluster(groupCount, groupCount + random.nextInt(2));
         Background background = new TestBackground(1 + random.nextInt(4), usesThreads);
         RandomWorkload workload = new RandomWorkload(cluster, random, stepCount);
+        if (usesCounters) {
+            workload.useCounters();
+        }
         workload.runSteps(stepCount);
         List<String> results = new ArrayList<>();
         for (int repairCount = 1 + random.nextInt(3); repairCount > 0; repairCount--) {

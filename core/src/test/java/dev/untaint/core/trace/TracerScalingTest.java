@@ -81,6 +81,27 @@ class TracerScalingTest {
     }
 
     @Test
+    void counterThatIsNeverReadNeedsNoMemoryPerAdd() {
+        int addCount = 150_000;
+        RequestInfo slow = cluster.runRequest(USER, 0, "fees", step -> step.add("total", 500));
+        repeat(addCount, index -> cluster.runRequest(
+                index % 50_000 == 1 ? ATTACKER : USER, 0, "fees", step -> step.atLeast("total", -10_000).add("total", 1)));
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("flag", 1));
+        TestRun run = TestRun.create(cluster, cluster.selectPrincipal(ATTACKER), new TestBackground(4, true)).runRound();
+        assertThat(run.findCleanValue(0, "fees", "total")).isEqualTo(new Value.Int(500 + addCount - 3));
+        assertThat(run.accessCount).hasValueLessThan(addCount + 200);
+        assertThat(run.groups.getFirst().tracer.getAllocatedBytes()).isLessThan(10_000);
+
+        run.accessCount.set(0);
+        cluster.runStep(slow, 0, "key", step -> step.get("flag"));
+        assertThat(run.runRound().findCleanValue(0, "fees", "total")).isEqualTo(new Value.Int(addCount - 3));
+        assertThat(run.accessCount).hasValueLessThan(50);
+        cluster.commit(run);
+        cluster.compensateKeys(Integer.MAX_VALUE);
+        OracleCheck.assertVerified(cluster);
+    }
+
+    @Test
     void hotConfigurationTaintsItsReadersInBoundedCalls() {
         cluster.runRequest(ATTACKER, 0, "configuration", step -> step.set("limit", 0));
         repeat(50_000, index -> {
