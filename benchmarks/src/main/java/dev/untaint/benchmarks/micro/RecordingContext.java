@@ -190,6 +190,7 @@ final class RecordingContext implements CommandContext {
         throw new UnsupportedOperationException("Tamberlo does not call sleep");
     }
 
+    @SuppressWarnings("NullAway") // A Void input is null.
     private <I> @Nullable Object invoke(HandlerDefinition<I, ?> definition, @Nullable Object input) {
         I typedInput = definition.ref().inputType().cast(input);
         return switch (definition) {
@@ -198,6 +199,7 @@ final class RecordingContext implements CommandContext {
         };
     }
 
+    @SuppressWarnings("NullAway") // A Void output is null.
     private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
         endStep(null);
         String path = (callPath.isEmpty() ? "" : callPath + ".") + callCount++;

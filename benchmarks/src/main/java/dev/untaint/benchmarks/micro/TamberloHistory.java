@@ -53,7 +53,7 @@ final class TamberloHistory {
                 .forEach(service -> services.put(service.name(), service));
     }
 
-    /** Returns the packaged profile {@code name}, with its history, population and attack scaled to {@code commandCount}. */
+    /** Returns the packaged profile {@code name}, with its population and attack, scaled to {@code commandCount}. */
     static Profile scaleProfile(String name, long commandCount) {
         Profile profile = ProfileReader.readPackaged(name, Map.of());
         double scale = (double) commandCount / profile.history().commands();

@@ -1,7 +1,7 @@
 package dev.untaint.core.record;
 
-import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

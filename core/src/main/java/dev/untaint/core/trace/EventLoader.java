@@ -56,7 +56,10 @@ final class EventLoader {
      */
     long findOffsets(FieldName name, long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
         offsets.clear();
-        if (!sharedOffsets.isEmpty() && name.keyTerm == sharedKeyTerm && fromOffset == sharedOffsets.getLong(0) && toOffset == context.endOffset) {
+        if (!sharedOffsets.isEmpty()
+                && name.keyTerm == sharedKeyTerm
+                && fromOffset == sharedOffsets.getLong(0)
+                && toOffset == context.endOffset) {
             offsets.addAll(sharedOffsets);
             return toOffset;
         }
@@ -104,6 +107,7 @@ final class EventLoader {
         long toOffset = findOffsets(name, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets);
         int index = 0;
         for (; index < counterOffsets.size() && summary.isCounter; index++) {
+            reader.prefetchFrom(counterOffsets, index);
             long offset = counterOffsets.getLong(index);
             RecordView record = readKeyRecord(name, offset);
             if (record == null) {

@@ -51,7 +51,8 @@ final class MemberWrites {
         boolean allowsCounters = step.getOpCount() < LargeRecordCache.MIN_OP_COUNT;
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind().hasField() && !op.getKind().isRead()) {
-                boolean isAdd = allowsCounters && op.getKind() == OpCursor.Kind.ADD && CounterSummary.isSmall(op.getNumber());
+                boolean isAdd =
+                        allowsCounters && op.getKind() == OpCursor.Kind.ADD && CounterSummary.isSmall(op.getNumber());
                 writer.writeByte(isAdd ? ADD : OTHER);
                 writer.writeFixedLong(Terms.ofField(keyTerm, op.getField()));
                 op.getField().writeTo(writer);
@@ -70,7 +71,11 @@ final class MemberWrites {
             int keyRow = visitor.visitKey(reader.readFixedLong(), reader.readFixedLong(), reader.readBytes());
             for (int tag = reader.readByte(); tag != END; tag = reader.readByte()) {
                 visitor.visitWrite(
-                        offset, keyRow, reader.readFixedLong(), reader.readBytes(), tag == ADD ? reader.readSigned() : NO_DELTA);
+                        offset,
+                        keyRow,
+                        reader.readFixedLong(),
+                        reader.readBytes(),
+                        tag == ADD ? reader.readSigned() : NO_DELTA);
             }
         }
         writer = writer.size() > MAX_RETAINED_BYTES ? new ByteWriter() : writer;

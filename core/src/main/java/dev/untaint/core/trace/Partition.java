@@ -12,9 +12,10 @@ import java.util.List;
  * The tainted fields of the keys with one range of hashes. Partitions share nothing that changes during a phase, so
  * they run in parallel, each on one thread at a time.
  *
- * <p>A field is one of the {@link Counters} for as long as it can be, and else is folded. Most such fields have a few records, so their timelines are transient, and are loaded again for each fold. A timeline
- * is retained once the reads for its field exceed {@link #MAX_TRANSIENT_RECORDS}. A field is either in the queue, or
- * its compensation is current and no surviving step observes a difference in it.
+ * <p>A field is one of the {@link Counters} for as long as it can be, and else is folded. Most such fields have a few
+ * records, so their timelines are transient, and are loaded again for each fold. A timeline is retained once the reads
+ * for its field exceed {@link #MAX_TRANSIENT_RECORDS}. A field is either in the queue, or its compensation is current
+ * and no surviving step observes a difference in it.
  */
 final class Partition implements MemberWrites.Visitor {
     private static final int MAX_TRANSIENT_RECORDS = 40;
@@ -109,7 +110,8 @@ final class Partition implements MemberWrites.Visitor {
         fold.startPhase(horizonOffset, maxAcceptedCount, maxWork);
         while (queue.getFirstOffset() <= horizonOffset
                 && fold.hasBudget()
-                && unloadedTimelines.isEmpty() && counters.unloaded.isEmpty()) {
+                && unloadedTimelines.isEmpty()
+                && counters.unloaded.isEmpty()) {
             foldField(queue.removeFirst());
         }
         while (!uncheckedScans.isEmpty()

@@ -93,7 +93,8 @@ final class Partitions {
         List<Partition> active = indexes.intStream().mapToObj(this::getOrCreate).toList();
         workers.runTasks(active.size(), 4 * stepCount, task -> {
             int index = indexes.getInt(task);
-            List<MemberWrites> buffers = buffersByTask.stream().map(all -> all[index]).toList();
+            List<MemberWrites> buffers =
+                    buffersByTask.stream().map(all -> all[index]).toList();
             active.get(task).addWrites(buffers, getTaskWork(active.size()));
         });
         return stepCount + finishPhase(active);
@@ -161,7 +162,8 @@ final class Partitions {
                 work += loadInParallel(partition, timeline, MAX_TASK_WORK * workers.getParallelism() / unloadedCount);
             }
             for (Counters.Unloaded unloaded : partition.counters.unloaded) {
-                work += summarizeInParallel(unloaded.name(), unloaded.counter(), Math.ceilDiv(MAX_TASK_WORK, unloadedCount));
+                work += summarizeInParallel(
+                        unloaded.name(), unloaded.counter(), Math.ceilDiv(MAX_TASK_WORK, unloadedCount));
             }
             partition.unloadedTimelines.clear();
             partition.counters.unloaded.clear();
@@ -214,6 +216,7 @@ final class Partitions {
                 EventBlock block = new EventBlock(start == 0 ? fromOffset : offsets.getLong(start), end - start);
                 block.toOffset = end == offsets.size() ? toOffset : offsets.getLong(end);
                 for (int index = start; index < end; index++) {
+                    loaders.get(task).reader.prefetchFrom(offsets, index);
                     loaders.get(task).loadRecord(timeline.name, offsets.getLong(index), false, block);
                 }
                 blocks[blockIndex] = block;

@@ -85,6 +85,7 @@ final class Timeline {
             blocks.add(blockIndex++, block);
         }
         for (int index = 0; index < offsets.size(); index++) {
+            loader.reader.prefetchFrom(offsets, index);
             long offset = offsets.getLong(index);
             if (block.size() >= blockEvents) {
                 closeBlock(block, offset);

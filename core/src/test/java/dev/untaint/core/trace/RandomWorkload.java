@@ -1,6 +1,5 @@
 package dev.untaint.core.trace;
 
-import java.util.EnumSet;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
@@ -9,6 +8,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Selector;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -70,7 +70,8 @@ final class RandomWorkload {
             actions.clear();
             actions.addAll(Collections.nCopies(200, Action.ADD));
             actions.addAll(Collections.nCopies(random.nextInt(100), Action.DISTANT_AT_LEAST));
-            actions.addAll(Collections.nCopies(random.nextInt(3), Action.values()[random.nextInt(Action.values().length)]));
+            actions.addAll(
+                    Collections.nCopies(random.nextInt(3), Action.values()[random.nextInt(Action.values().length)]));
         }
     }
 

@@ -28,7 +28,14 @@ class TracerPropertyTest {
     private static final int SEED_FACTOR = Integer.getInteger("untaint.seedFactor", 1);
 
     @ParameterizedTest
-    @CsvSource({"20, 1500, false", "150, 500, false", "2000, 50, false", "30, 1000, true", "200, 400, true", "2000, 30, true"})
+    @CsvSource({
+        "20, 1500, false",
+        "150, 500, false",
+        "2000, 50, false",
+        "30, 1000, true",
+        "200, 400, true",
+        "2000, 30, true"
+    })
     void repairsMatchTheOracle(int stepCount, int seedCount, boolean usesCounters) {
         for (int seed = 0; seed < seedCount * SEED_FACTOR; seed++) {
             try {

@@ -84,10 +84,16 @@ class TracerScalingTest {
     void counterThatIsNeverReadNeedsNoMemoryPerAdd() {
         int addCount = 150_000;
         RequestInfo slow = cluster.runRequest(USER, 0, "fees", step -> step.add("total", 500));
-        repeat(addCount, index -> cluster.runRequest(
-                index % 50_000 == 1 ? ATTACKER : USER, 0, "fees", step -> step.atLeast("total", -10_000).add("total", 1)));
+        repeat(
+                addCount,
+                index -> cluster.runRequest(
+                        index % 50_000 == 1 ? ATTACKER : USER,
+                        0,
+                        "fees",
+                        step -> step.atLeast("total", -10_000).add("total", 1)));
         cluster.runRequest(ATTACKER, 0, "key", step -> step.set("flag", 1));
-        TestRun run = TestRun.create(cluster, cluster.selectPrincipal(ATTACKER), new TestBackground(4, true)).runRound();
+        TestRun run = TestRun.create(cluster, cluster.selectPrincipal(ATTACKER), new TestBackground(4, true))
+                .runRound();
         assertThat(run.findCleanValue(0, "fees", "total")).isEqualTo(new Value.Int(500 + addCount - 3));
         assertThat(run.accessCount).hasValueLessThan(addCount + 200);
         assertThat(run.groups.getFirst().tracer.getAllocatedBytes()).isLessThan(10_000);
