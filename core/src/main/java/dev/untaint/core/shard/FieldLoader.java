@@ -9,7 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Loads fields into key states, with one read of the store for many. One thread uses it, and discards it on an error. */
+/** Loads many fields into key states with each read of the store. One thread uses it, until a read fails. */
 final class FieldLoader {
     private static final int MAX_READ_FIELDS = 256;
 

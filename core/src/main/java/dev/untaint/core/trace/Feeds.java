@@ -147,7 +147,7 @@ final class Feeds {
         return isComplete;
     }
 
-    /** Returns the next chunks of each shard, in order. If one call cannot serve all, the next starts with the others. */
+    /** Returns the next chunks of each shard, in order. The next call starts with the shards that this one omits. */
     List<TraceOutput.Chunk> createChunks(BitSet readyShardIds, boolean withCompensations) {
         int[] shardIds = IntStream.concat(
                         readyShardIds.stream().filter(shardId -> shardId > lastShardId),
