@@ -1,22 +1,20 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.MemberBatch;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 
 /**
- * A set of request ids, split by creation time. Work in time order then stays within the processor's cache, and no
- * resize is large. Several threads may read while none writes.
+ * A set of request ids, split by their upper halves, each of which is 512 ms of creation time. A bucket then holds only
+ * the lower halves, work in time order stays within the processor's cache, and no resize is large. Several threads may
+ * read while none writes.
  */
 final class RequestSet {
     /** An estimate for ids that are dense in time, at the lowest load factor. */
-    static final int BYTES_PER_ID = 22;
+    static final int BYTES_PER_ID = 11;
 
-    private static final int BUCKET_MILLIS_SHIFT = 10;
-
-    private final Long2ObjectOpenHashMap<LongOpenHashSet> buckets = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<IntOpenHashSet> buckets = new Long2ObjectOpenHashMap<>();
 
     static RequestSet of(List<MemberBatch> batches) {
         RequestSet set = new RequestSet();
@@ -30,16 +28,16 @@ final class RequestSet {
 
     /** Returns false if the set already has {@code requestId}. */
     boolean add(long requestId) {
-        return buckets.computeIfAbsent(getBucket(requestId), _ -> new LongOpenHashSet(2))
-                .add(requestId);
+        return buckets.computeIfAbsent(getBucket(requestId), _ -> new IntOpenHashSet(2))
+                .add((int) requestId);
     }
 
     boolean contains(long requestId) {
-        LongOpenHashSet bucket = buckets.get(getBucket(requestId));
-        return bucket != null && bucket.contains(requestId);
+        IntOpenHashSet bucket = buckets.get(getBucket(requestId));
+        return bucket != null && bucket.contains((int) requestId);
     }
 
     private static long getBucket(long requestId) {
-        return Ids.getTimeMillis(requestId) >>> BUCKET_MILLIS_SHIFT;
+        return requestId >>> Integer.SIZE;
     }
 }
