@@ -35,7 +35,8 @@ public final class LogGroup implements ReplicatedStateMachine {
                 StreamMessage.RecentMembers.class,
                 StreamMessage.Lookup.class,
                 StreamMessage.LookupResult.class,
-                StreamRecord.Activation.class);
+                StreamRecord.Activation.class,
+                StreamRecord.RepairFinished.class);
     }
 
     private final LogNodeContext node;

@@ -35,7 +35,7 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
         return members;
     }
 
-    /** Returns all members from the earliest time, not before {@code minMillis}, that gives at most {@code maxCount}. */
+    /** Returns the longest window that starts at {@code minMillis} or later and has at most {@code maxCount} ids. */
     static RecentMembers selectMembers(Closure closure, long minMillis, int maxCount) {
         long fromMillis = Math.max(minMillis, closure.selector().toMillis() + 1);
         LongArrayList ids = new LongArrayList();

@@ -166,8 +166,8 @@ public sealed interface StreamMessage extends Message {
     record LookupResult(long lookupId, long[] undoneRequestIds) implements FromGroup {}
 
     /**
-     * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after the
-     * selector's end. It is sent once, before the activation. A shard that lacks it sends a {@link Lookup} instead.
+     * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after
+     * the selector's end. It is sent once, before the activation. A shard that lacks it sends a {@link Lookup} instead.
      *
      * @param memberIds sorted
      */

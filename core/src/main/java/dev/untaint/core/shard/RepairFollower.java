@@ -35,11 +35,14 @@ final class RepairFollower {
                 StreamMessage.RecentMembers.class,
                 StreamMessage.Lookup.class,
                 StreamMessage.LookupResult.class,
-                StreamRecord.Activation.class);
+                StreamRecord.Activation.class,
+                StreamRecord.RepairFinished.class);
     }
 
     private final Session session;
     private final ShardContext context;
+    /** A field, so that the JVM does not link it during the first fence. */
+    private final Runnable advanceTask = this::advance;
 
     private @Nullable ShardDirective directive;
     private @Nullable Stamp feedId;
@@ -145,7 +148,7 @@ final class RepairFollower {
 
     void onCommandStepEnded() {
         if (isHoldingCommands() && !session.admission.hasCommandSteps()) {
-            session.execute(this::advance);
+            session.execute(advanceTask);
         }
     }
 
