@@ -19,6 +19,7 @@ import dev.untaint.benchmarks.verification.Closure;
 import dev.untaint.benchmarks.verification.KeyReader;
 import dev.untaint.benchmarks.verification.LedgerCheck;
 import dev.untaint.benchmarks.verification.RepairVerifier;
+import dev.untaint.benchmarks.verification.RetryPolicy;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
@@ -38,12 +39,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One run against a new, running Tamberlo cluster: it loads the history, measures the live mix, repairs the attack
@@ -66,6 +69,8 @@ public final class Benchmark implements AutoCloseable {
     private final Consumer<String> progress;
     private final AdminClient admin;
     private final ServiceClient services;
+    private final RetryPolicy retries;
+    private final KeyReader keyReader;
     private final ClusterMonitor monitor;
     private final LoadSource generator;
     private final Map<Phase, SampleLog> samples = new EnumMap<>(Phase.class);
@@ -85,6 +90,8 @@ public final class Benchmark implements AutoCloseable {
         this.progress = progress;
         admin = new AdminClient(cluster);
         services = new ServiceClient(cluster);
+        retries = RetryPolicy.createDefault(progress);
+        keyReader = new KeyReader(services, retries);
         monitor = new ClusterMonitor(cluster, admin);
         generator = generatorUrls.isEmpty()
                 ? LoadGenerator.create(workload, Slice.ALL, profile.traffic().generatorThreads(), cluster)
@@ -148,9 +155,7 @@ public final class Benchmark implements AutoCloseable {
         BaselineFigures baseline = measureBaseline();
         RepairResult repair = cluster.settings().trackingEnabled() ? measureRepair() : null;
         violations.addAll(LedgerCheck.check(
-                new KeyReader(services),
-                workload.getSellerIds(),
-                profile.faults().killsAnyNode()));
+                keyReader, workload.getSellerIds(), profile.faults().killsAnyNode()));
 
         var responses = new LinkedHashMap<String, Map<Integer, Long>>();
         samples.forEach((phase, log) -> responses.put(phase.name().toLowerCase(Locale.ROOT), countResponses(log)));
@@ -232,17 +237,33 @@ public final class Benchmark implements AutoCloseable {
                 ? new FaultInjector(profile, cluster, admin.getClusterStatus(), progress).start(managedCluster)
                 : CompletableFuture.completedFuture(null);
         RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
+        progress.accept("Not verified yet: " + repair.describeTimings());
         faults.join();
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
         var span = new Interval(startNanos, System.nanoTime());
         SampleLog log = stopLoad(Phase.REPAIR, load);
         monitor.waitUntilIdle();
+        try (var verifier = new RepairVerifier(cluster, readLeaderNames(), keyReader, retries)) {
+            return verifyRepair(verifier, repair, log, span);
+        }
+    }
 
+    private Set<String> readLeaderNames() throws InterruptedException {
+        return retries.run("GET /v1/status", _ -> admin.getClusterStatus())
+                .required("log_leaders")
+                .valueStream()
+                .map(JsonNode::stringValue)
+                .collect(Collectors.toSet());
+    }
+
+    private RepairResult verifyRepair(RepairVerifier verifier, RepairRun repair, SampleLog log, Interval span)
+            throws InterruptedException {
+        Profile.Timing timing = profile.timing();
         RepairStatus status = repair.status();
-        Closure closure = Closure.read(admin, status.getId());
+        Closure closure = verifier.readClosure(status.getId());
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
-        progress.accept(
-                "  untainted traffic kept %.1f%% of its throughput".formatted(100 * impact.untaintedThroughputRatio()));
+        progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
+                .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
         ResubmissionRun resubmission = null;
         if (timing.resubmits()) {
             progress.accept("Resubmitting the undone settlements");
@@ -250,8 +271,7 @@ public final class Benchmark implements AutoCloseable {
                     ResubmissionRun.run(admin, status.getId(), Duration.ofSeconds(timing.resubmissionTimeoutSeconds()));
             monitor.waitUntilIdle();
         }
-        RepairVerifier.Outcome outcome = new RepairVerifier(cluster, admin, new KeyReader(services), progress)
-                .verify(status, closure, samples.values(), timing.resubmits());
+        RepairVerifier.Outcome outcome = verifier.verify(status, closure, samples.values(), timing.resubmits());
         violations.addAll(outcome.violations());
         return new RepairResult(
                 status.getMarkedRequests(),

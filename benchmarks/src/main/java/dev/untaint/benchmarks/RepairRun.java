@@ -43,4 +43,14 @@ record RepairRun(RepairStatus status, Interval interval, List<StateChange> state
         }
         return new RepairRun(status, interval, states);
     }
+
+    String describeTimings() {
+        return "repair_seconds %.2f, plan_seconds %.2f, longest_hold_millis %d, tainted_requests %d, changed_fields %d"
+                .formatted(
+                        interval.getSeconds(),
+                        status.json().required("plan_seconds").asDouble(),
+                        status.json().required("longest_hold_millis").asLong(),
+                        status.getTaintedRequests(),
+                        status.getChangedFields());
+    }
 }

@@ -3,6 +3,7 @@ package dev.untaint.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -74,6 +75,15 @@ public final class AdminClient implements AutoCloseable {
 
     public AdminClient(ClusterFile cluster) {
         this(cluster, cluster.readAdminToken());
+    }
+
+    /** Returns a client of one log node that does not retry, for a caller that chooses among replicas itself. */
+    public static AdminClient createForNode(ClusterFile cluster, LogNodeConfig node) {
+        return new AdminClient(
+                HttpClients.createAdminBuilder(cluster),
+                List.of(node.adminUrl()),
+                cluster.readAdminToken(),
+                Duration.ZERO);
     }
 
     /** Returns how many commands {@code selector} matches, and which of its ids are unknown. */

@@ -3,7 +3,6 @@ package dev.untaint.oracle;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.ObjectReader;
@@ -15,24 +14,20 @@ final class HistoryParser {
 
     private HistoryParser() {}
 
-    static void parse(InputStream export, Oracle oracle, Consumer<Step> listener) {
+    static void parse(InputStream export, Oracle oracle) {
         try (MappingIterator<JsonNode> lines = LINE_READER.readValues(LINE_READER.createParser(export))) {
             while (lines.hasNextValue()) {
-                addLine(lines.nextValue(), oracle, listener);
+                addLine(lines.nextValue(), oracle);
             }
         }
     }
 
-    private static void addLine(JsonNode line, Oracle oracle, Consumer<Step> listener) {
+    private static void addLine(JsonNode line, Oracle oracle) {
         ShardId shard =
                 new ShardId(getString(line, "service"), line.required("shard").intValue());
         long position = getLong(line, "position");
         switch (getString(line, "type")) {
-            case "step" -> {
-                Step step = parseStep(line, shard, position);
-                oracle.addStep(step);
-                listener.accept(step);
-            }
+            case "step" -> oracle.addStep(parseStep(line, shard, position));
             case "activation" ->
                 oracle.addActivation(shard, position, line.required("epoch").intValue());
             default -> throw new IllegalArgumentException("history line has an unknown type: " + line);
@@ -71,7 +66,7 @@ final class HistoryParser {
             case "apply" ->
                 new Op.Apply(
                         getString(op, "field"),
-                        getString(op, "operation").intern(),
+                        getString(op, "operation"),
                         JsonValues.parse(op.path("argument")),
                         JsonValues.parse(op.path("result")));
             case "send" -> new Op.Send(RequestIds.parse(getString(op, "request_id")));

@@ -2,23 +2,32 @@ package dev.untaint.oracle;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shard that holds a key's history. Thread-safe. */
 final class KeyDirectory {
     private final Map<String, Map<String, Location>> keysByService = new ConcurrentHashMap<>();
+    private final BiConsumer<ShardId, String> keyListener;
 
-    record Location(ShardHistory shard, int key) {}
+    record Location(ShardId shard, int key) {}
+
+    KeyDirectory(BiConsumer<ShardId, String> keyListener) {
+        this.keyListener = keyListener;
+    }
 
     /** Returns the key's location, which is on {@code shard} if the key is new. The caller holds its monitor. */
-    Location register(ShardHistory shard, String key) {
-        Location known = find(shard.getId().service(), key);
+    Location register(ShardRecords shard, String key) {
+        Location known = find(shard.id.service(), key);
         if (known != null) {
             return known;
         }
         return keysByService
-                .computeIfAbsent(shard.getId().service(), _ -> new ConcurrentHashMap<>())
-                .computeIfAbsent(key, _ -> new Location(shard, shard.addKey(key)));
+                .computeIfAbsent(shard.id.service(), _ -> new ConcurrentHashMap<>())
+                .computeIfAbsent(key, _ -> {
+                    keyListener.accept(shard.id, key);
+                    return new Location(shard.id, shard.addKey(key));
+                });
     }
 
     @Nullable Location find(String service, String key) {

@@ -19,7 +19,10 @@ final class Members {
     private final Violations violations;
     private final Long2IntOpenHashMap indexes;
     private final long[] requestIds;
-    private final int[] removalEpochs;
+
+    /** Element i is the number of members that repairs 1 to i + 1 have. */
+    private final int[] epochEndIndexes;
+
     private final int[] senders;
     private final boolean[] reportedMarked;
     private final boolean[] matched;
@@ -33,7 +36,7 @@ final class Members {
         indexes = new Long2IntOpenHashMap(capacity);
         indexes.defaultReturnValue(NONE);
         requestIds = new long[capacity];
-        removalEpochs = new int[capacity];
+        epochEndIndexes = new int[repairs.size()];
         senders = new int[capacity];
         Arrays.fill(senders, NONE);
         reportedMarked = new boolean[capacity];
@@ -49,11 +52,11 @@ final class Members {
             int member = indexes.size();
             if (indexes.putIfAbsent(requestId, member) == NONE) {
                 requestIds[member] = requestId;
-                removalEpochs[member] = epoch;
             } else {
                 report(Check.JUSTIFIED, epoch, "lists", requestId, "which is already listed");
             }
         }
+        epochEndIndexes[epoch - 1] = getCount();
         for (long requestId : repair.marked()) {
             int member = find(requestId);
             if (getRemovalEpoch(member) == epoch) {
@@ -83,7 +86,14 @@ final class Members {
 
     /** Returns the epoch of the repair that removed {@code member}, or {@link #NEVER} for {@link #NONE}. */
     int getRemovalEpoch(int member) {
-        return member == NONE ? NEVER : removalEpochs[member];
+        if (member == NONE) {
+            return NEVER;
+        }
+        int epoch = 1;
+        while (member >= epochEndIndexes[epoch - 1]) {
+            epoch++;
+        }
+        return epoch;
     }
 
     /** Returns the member of the same repair that sent {@code member}, or {@link #NONE}. */
@@ -96,14 +106,15 @@ final class Members {
         return hasStep[member]
                 ? matched[member]
                 : reportedMarked[member]
-                        && repairs.get(removalEpochs[member] - 1).selector().matchesId(requestIds[member]);
+                        && repairs.get(getRemovalEpoch(member) - 1).selector().matchesId(requestIds[member]);
     }
 
     /** Returns the member index of the step's request, or {@link #NONE}. */
     int checkStep(Step step) {
         int member = find(step.requestId());
         int removalEpoch = getRemovalEpoch(member);
-        if (member != NONE) {
+        // Testing first keeps the threads from invalidating each other's cache lines.
+        if (member != NONE && !hasStep[member]) {
             hasStep[member] = true;
         }
         for (int epoch = 1; epoch <= Math.min(removalEpoch, repairs.size()); epoch++) {
@@ -135,7 +146,7 @@ final class Members {
             return;
         }
         int child = find(childId);
-        int epoch = removalEpochs[sender];
+        int epoch = getRemovalEpoch(sender);
         if (getRemovalEpoch(child) == epoch) {
             senders[child] = sender;
         } else if (getRemovalEpoch(child) > epoch) {
@@ -149,7 +160,7 @@ final class Members {
         for (int member = 0; member < getCount(); member++) {
             if (reportedMarked[member] && !isMarked(member)) {
                 String reason = "which its selector does not match";
-                report(Check.MARKED, removalEpochs[member], "marks", requestIds[member], reason);
+                report(Check.MARKED, getRemovalEpoch(member), "marks", requestIds[member], reason);
             }
         }
     }

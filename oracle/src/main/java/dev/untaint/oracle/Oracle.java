@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
  *
  * <pre>{@code
  * Oracle oracle = new Oracle(repairs, evaluator);
- * oracle.readHistory(export);               // or addStep and addActivation
+ * oracle.readHistory(export);               // or readHistoryPage, or addStep and addActivation
  * Verification verification = oracle.replay();
  * verification.checkAcknowledgement(...);   // then checkChange and checkFinalValues
  * Verdict verdict = verification.finish();
@@ -23,14 +24,22 @@ import java.util.function.Consumer;
  */
 public final class Oracle {
     private final Violations violations = new Violations();
-    private final Map<ShardId, ShardHistory> shards = new ConcurrentHashMap<>();
-    private final KeyDirectory keys = new KeyDirectory();
+    private final Map<ShardId, ShardRecords> shards = new ConcurrentHashMap<>();
+    private final KeyDirectory keys;
     private final Members members;
+    private final RequestTable requests;
     private final OperationEvaluator evaluator;
 
     /** Element i of {@code repairs} is the repair that committed with epoch i + 1. */
     public Oracle(List<Repair> repairs, OperationEvaluator evaluator) {
+        this(repairs, evaluator, (_, _) -> {});
+    }
+
+    /** {@code keyListener} gets each key once, on the thread that adds its first step. */
+    public Oracle(List<Repair> repairs, OperationEvaluator evaluator, BiConsumer<ShardId, String> keyListener) {
+        this.keys = new KeyDirectory(keyListener);
         this.members = new Members(List.copyOf(repairs), violations);
+        this.requests = new RequestTable(members);
         this.evaluator = evaluator;
     }
 
@@ -41,44 +50,50 @@ public final class Oracle {
      * @throws IllegalArgumentException if a line has an unknown type or op, or a malformed request id
      */
     public void readHistory(InputStream export) {
-        readHistory(export, _ -> {});
+        HistoryParser.parse(export, this);
     }
 
-    /** As {@link #readHistory(InputStream)}, and passes each step to {@code listener} too, for further checks. */
-    public void readHistory(InputStream export, Consumer<Step> listener) {
-        HistoryParser.parse(export, this, listener);
+    /**
+     * Adds one decompressed response of {@code GET /v1/history/page}, and passes each step to {@code listener} too,
+     * on several threads. A group's pages must come in order, and need trace ids if a selector has any.
+     *
+     * @throws RuntimeException if the page is malformed
+     */
+    public void readHistoryPage(byte[] page, Consumer<Step> listener) {
+        HistoryPageParser.parse(page, this, listener);
     }
 
     public void addStep(Step step) {
         int member = members.checkStep(step);
-        ShardHistory shard = getShard(step.shard());
+        int request = member != Members.NONE ? member : requests.registerSurvivor(step.requestId());
+        ShardRecords shard = getShard(step.shard());
         synchronized (shard) {
             if (!checkPosition(shard, step.position())) {
                 return;
             }
             KeyDirectory.Location location = keys.register(shard, step.key());
-            ShardId owner = location.shard().getId();
+            ShardId owner = location.shard();
             if (!owner.equals(step.shard())) {
                 violations.add(Check.HISTORY, "key '" + step.key() + "' is on " + owner + " and " + step.shard());
                 return;
             }
-            shard.addStep(step, location.key(), member);
+            shard.addStep(step, location.key(), request);
             int removalEpoch = members.getRemovalEpoch(member);
             if (shard.getEpoch() >= removalEpoch) {
-                String description = shard.describeStep(shard.getStepCount() - 1);
+                String description = shard.describeStep(step.requestId(), step.position());
                 violations.add(Check.LATE_STEP, description + " follows the activation of repair " + removalEpoch);
             }
         }
     }
 
     public void addActivation(ShardId shardId, long position, int epoch) {
-        ShardHistory shard = getShard(shardId);
+        ShardRecords shard = getShard(shardId);
         synchronized (shard) {
             if (!checkPosition(shard, position)) {
                 return;
             }
             if (epoch == shard.getEpoch() + 1 && epoch <= members.getRepairCount()) {
-                shard.addActivation();
+                shard.activationPositions.add(position);
             } else {
                 violations.add(
                         Check.ACTIVATION,
@@ -91,26 +106,26 @@ public final class Oracle {
     /** Checks the history and the closures. Call it once. */
     public Verification replay() {
         members.checkMarkedFlags();
-        List<ShardHistory> histories = shards.values().stream()
-                .sorted(Comparator.comparing(shard -> shard.getId().toString()))
+        List<ShardRecords> histories = shards.values().stream()
+                .sorted(Comparator.comparing(shard -> shard.id.toString()))
                 .toList();
-        for (ShardHistory shard : histories) {
+        for (ShardRecords shard : histories) {
             if (shard.getEpoch() < members.getRepairCount()) {
-                violations.add(Check.ACTIVATION, shard.getId() + " does not activate epoch " + (shard.getEpoch() + 1));
+                violations.add(Check.ACTIVATION, shard.id + " does not activate epoch " + (shard.getEpoch() + 1));
             }
         }
-        return new Verification(histories, keys, members, evaluator, violations);
+        return new Verification(histories, keys, members, requests, evaluator, violations);
     }
 
-    private ShardHistory getShard(ShardId id) {
-        ShardHistory shard = shards.get(id);
-        return shard != null ? shard : shards.computeIfAbsent(id, ShardHistory::new);
+    private ShardRecords getShard(ShardId id) {
+        ShardRecords shard = shards.get(id);
+        return shard != null ? shard : shards.computeIfAbsent(id, ShardRecords::new);
     }
 
-    private boolean checkPosition(ShardHistory shard, long position) {
+    private boolean checkPosition(ShardRecords shard, long position) {
         boolean isInOrder = shard.advanceTo(position);
         if (!isInOrder) {
-            violations.add(Check.HISTORY, "position " + position + " of " + shard.getId() + " does not increase");
+            violations.add(Check.HISTORY, "position " + position + " of " + shard.id + " does not increase");
         }
         return isInOrder;
     }

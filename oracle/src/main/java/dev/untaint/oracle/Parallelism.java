@@ -1,6 +1,8 @@
 package dev.untaint.oracle;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Whether loops use the common fork-join pool. Small histories stay on the calling thread. */
@@ -16,11 +18,14 @@ record Parallelism(boolean isEnabled) {
         return isEnabled ? indexes.parallel() : indexes;
     }
 
-    void sort(long[] numbers) {
-        if (isEnabled) {
-            Arrays.parallelSort(numbers);
-        } else {
-            Arrays.sort(numbers);
+    /** Maps few elements of unequal cost. Each is a task of its own, where a stream would group them. */
+    <T, R> List<R> mapElements(List<T> elements, Function<T, R> mapper) {
+        if (!isEnabled) {
+            return elements.stream().map(mapper).toList();
         }
+        List<ForkJoinTask<R>> tasks = elements.stream()
+                .map(element -> ForkJoinTask.adapt(() -> mapper.apply(element)).fork())
+                .toList();
+        return tasks.stream().map(ForkJoinTask::join).toList();
     }
 }

@@ -1,6 +1,9 @@
 package dev.untaint.oracle;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,23 @@ public record Selector(
         long toMillis,
         @Nullable Set<Long> requestIds,
         @Nullable Set<String> traceIds) {
+
+    /** Each of {@code traceIds} stands for its {@code toString()}. */
+    public static Selector of(
+            @Nullable String principal,
+            long fromMillis,
+            long toMillis,
+            long @Nullable [] requestIds,
+            @Nullable List<?> traceIds) {
+        return new Selector(
+                principal,
+                fromMillis,
+                toMillis,
+                requestIds == null ? null : new LongOpenHashSet(requestIds),
+                traceIds == null
+                        ? null
+                        : traceIds.stream().map(Object::toString).collect(Collectors.toSet()));
+    }
 
     public static Selector ofPrincipal(String principal, long fromMillis, long toMillis) {
         return new Selector(principal, fromMillis, toMillis, null, null);

@@ -1,158 +1,135 @@
 package dev.untaint.oracle;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's stream in columns. Keys, fields, steps and operations are numbered in order of arrival, so operation
- * indexes follow position order. The operations of each field, and the {@code get_all}s of each key, are linked.
- *
- * <p>Writers hold the instance's monitor. After the last write any thread may read.
+ * One shard's stream, ordered by key and then by position, so that a fold reads consecutive memory. Steps, operations
+ * and fields are numbered in that order, and a key's fields in the order of their name indexes. The operations of each
+ * field, and the {@code get_all}s of each key, are linked. Immutable.
  */
 final class ShardHistory {
     static final int NO_FIELD = -1;
-    private static final OpKind[] KINDS = OpKind.values();
 
-    private final ShardId id;
-    private int epoch;
-    private long lastPosition = Long.MIN_VALUE;
+    private final ShardRecords records;
+    private final RequestTable requests;
 
-    private final List<String> keyNames = new ArrayList<>();
-    private final IntArrayList getAllLists = new IntArrayList();
-    private final Chains fieldsByKey = new Chains();
+    /** Each of these has one more element than there are keys. */
+    private final int[] keyFirstSteps;
 
-    private final Object2IntOpenHashMap<String> nameIndexes = new Object2IntOpenHashMap<>();
-    private final List<String> names = new ArrayList<>();
-    private final Long2IntOpenHashMap fieldsByKeyAndName = new Long2IntOpenHashMap();
-    private final IntArrayList fieldKeys = new IntArrayList();
-    private final IntArrayList fieldNames = new IntArrayList();
-    private final IntArrayList fieldLists = new IntArrayList();
+    private final int[] keyFirstFields;
 
-    private final LongArrayList stepPositions = new LongArrayList();
-    private final LongArrayList stepRequestIds = new LongArrayList();
-    private final IntArrayList stepMembers = new IntArrayList();
-    private final IntArrayList stepKeys = new IntArrayList();
-    private final IntArrayList stepEpochs = new IntArrayList();
+    private final Column keyFirstGetAlls = new Column();
+    private final Column fieldKeys = new Column();
+    private final Column fieldFirstOps = new Column();
+    private final Column opSteps = new Column();
 
-    private final Chains opLists = new Chains();
-    private byte[] opKinds = new byte[0];
-    private final LongArrayList opArguments = new LongArrayList();
-    private final IntArrayList opSteps = new IntArrayList();
-    private final List<Value> otherValues = new ArrayList<>();
-    private final List<Op.Apply> applications = new ArrayList<>();
+    /** The distance to the next operation of the same list, or 0 for the last one. */
+    private final Column opDistances = new Column();
 
-    private final IntArrayList sendSteps = new IntArrayList();
-    private final LongArrayList sendChildIds = new LongArrayList();
-
-    ShardHistory(ShardId id) {
-        this.id = id;
-        nameIndexes.defaultReturnValue(NO_FIELD);
-        fieldsByKeyAndName.defaultReturnValue(NO_FIELD);
+    ShardHistory(ShardRecords records, RequestTable requests) {
+        this.records = records;
+        this.requests = requests;
+        keyFirstSteps = new int[getKeyCount() + 1];
+        keyFirstFields = new int[getKeyCount() + 1];
+        linkOps(sortByKey());
     }
 
-    /** Returns false, and changes nothing, unless {@code position} follows every earlier one. */
-    boolean advanceTo(long position) {
-        boolean isLater = position > lastPosition;
-        lastPosition = Math.max(lastPosition, position);
-        return isLater;
-    }
-
-    int addKey(String name) {
-        keyNames.add(name);
-        getAllLists.add(opLists.addList());
-        return fieldsByKey.addList();
-    }
-
-    void addActivation() {
-        epoch++;
-    }
-
-    void addStep(Step step, int key, int member) {
-        stepPositions.add(step.position());
-        stepRequestIds.add(step.requestId());
-        stepMembers.add(member);
-        stepKeys.add(key);
-        stepEpochs.add(getEpoch());
-        for (Op op : step.ops()) {
-            switch (op) {
-                case Op.Get get -> addFieldOp(key, get.field(), OpKind.GET, get.version());
-                case Op.GetAll _ -> addOp(getAllLists.getInt(key), OpKind.GET_ALL, 0);
-                case Op.AtLeast(String field, long threshold, boolean result) ->
-                    addFieldOp(key, field, result ? OpKind.AT_LEAST_TRUE : OpKind.AT_LEAST_FALSE, threshold);
-                case Op.Set(String field, Value.Int(long number)) -> addFieldOp(key, field, OpKind.SET_INTEGER, number);
-                case Op.Set set -> {
-                    addFieldOp(key, set.field(), OpKind.SET_OTHER, otherValues.size());
-                    otherValues.add(set.value());
-                }
-                case Op.Add add -> addFieldOp(key, add.field(), OpKind.ADD, add.delta());
-                case Op.Apply apply -> {
-                    addFieldOp(key, apply.field(), OpKind.APPLY, applications.size());
-                    applications.add(apply);
-                }
-                case Op.Send send -> {
-                    sendSteps.add(getStepCount() - 1);
-                    sendChildIds.add(send.requestId());
-                }
-                case Op.Emit _ -> {}
+    /** Reorders the columns with a counting sort, and returns the first operation of each key. */
+    private int[] sortByKey() {
+        int[] keyFirstOps = new int[getKeyCount() + 1];
+        for (int step = 0; step < getStepCount(); step++) {
+            int key = records.stepKeys.getInt(step);
+            keyFirstSteps[key + 1]++;
+            keyFirstOps[key + 1] += records.stepOpCounts.getInt(step);
+        }
+        for (int key = 0; key < getKeyCount(); key++) {
+            keyFirstSteps[key + 1] += keyFirstSteps[key];
+            keyFirstOps[key + 1] += keyFirstOps[key];
+        }
+        int[] nextSteps = keyFirstSteps.clone();
+        int[] nextOps = keyFirstOps.clone();
+        int[] stepDestinations = new int[getStepCount()];
+        int[] opDestinations = new int[records.opHeaders.size()];
+        int op = 0;
+        for (int step = 0; step < stepDestinations.length; step++) {
+            int key = records.stepKeys.getInt(step);
+            stepDestinations[step] = nextSteps[key]++;
+            for (int count = records.stepOpCounts.getInt(step); count > 0; count--) {
+                opDestinations[op++] = nextOps[key]++;
             }
         }
-    }
-
-    private void addFieldOp(int key, String name, OpKind kind, long argument) {
-        int nameIndex = nameIndexes.putIfAbsent(name, names.size());
-        if (nameIndex == NO_FIELD) {
-            nameIndex = names.size();
-            names.add(name);
+        records.stepKeys.clear();
+        records.stepPositions.permute(stepDestinations);
+        records.stepRequests.permute(stepDestinations);
+        records.stepOpCounts.permute(stepDestinations);
+        records.opHeaders.permute(opDestinations);
+        records.opArguments.permute(opDestinations);
+        for (int step = 0; step < stepDestinations.length; step++) {
+            for (int count = records.stepOpCounts.getInt(step); count > 0; count--) {
+                opSteps.add(step);
+            }
         }
-        int field = fieldsByKeyAndName.putIfAbsent(packIndexes(key, nameIndex), getFieldCount());
-        if (field == NO_FIELD) {
-            field = getFieldCount();
-            fieldKeys.add(key);
-            fieldNames.add(nameIndex);
-            fieldLists.add(opLists.addList());
-            fieldsByKey.append(key);
+        records.stepOpCounts.clear();
+        return keyFirstOps;
+    }
+
+    private void linkOps(int[] keyFirstOps) {
+        int[] firstOpsByName = new int[records.fieldNames.size()];
+        Arrays.fill(firstOpsByName, Chains.END);
+        IntArrayList names = new IntArrayList();
+        int[] distances = new int[0];
+        for (int key = 0; key < getKeyCount(); key++) {
+            int firstOp = keyFirstOps[key];
+            int opCount = keyFirstOps[key + 1] - firstOp;
+            distances = IntArrays.grow(distances, opCount, 0);
+            for (int op = firstOp + opCount - 1; op >= firstOp; op--) {
+                int name = records.getNameIndex(op);
+                boolean isLast = firstOpsByName[name] == Chains.END;
+                if (isLast && name != ShardRecords.NO_NAME) {
+                    names.add(name);
+                }
+                distances[op - firstOp] = isLast ? 0 : firstOpsByName[name] - op;
+                firstOpsByName[name] = op;
+            }
+            for (int index = 0; index < opCount; index++) {
+                opDistances.add(distances[index]);
+            }
+            keyFirstGetAlls.add(firstOpsByName[ShardRecords.NO_NAME]);
+            firstOpsByName[ShardRecords.NO_NAME] = Chains.END;
+            names.unstableSort(null);
+            for (int index = 0; index < names.size(); index++) {
+                fieldKeys.add(key);
+                fieldFirstOps.add(firstOpsByName[names.getInt(index)]);
+                firstOpsByName[names.getInt(index)] = Chains.END;
+            }
+            names.clear();
+            keyFirstFields[key + 1] = getFieldCount();
         }
-        addOp(fieldLists.getInt(field), kind, argument);
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    private void addOp(int list, OpKind kind, long argument) {
-        opLists.append(list);
-        opKinds = ByteArrays.grow(opKinds, getOpCount() + 1);
-        opKinds[getOpCount()] = (byte) kind.ordinal();
-        opArguments.add(argument);
-        opSteps.add(getStepCount() - 1);
-    }
-
-    private static long packIndexes(int key, int nameIndex) {
-        return (long) key << Integer.SIZE | Integer.toUnsignedLong(nameIndex);
     }
 
     ShardId getId() {
-        return id;
-    }
-
-    /** Returns the number of activations. */
-    int getEpoch() {
-        return epoch;
+        return records.id;
     }
 
     int getKeyCount() {
-        return keyNames.size();
+        return records.keyNames.size();
     }
 
     String getKeyName(int key) {
-        return keyNames.get(key);
+        return records.keyNames.get(key);
     }
 
-    Chains getFieldsByKey() {
-        return fieldsByKey;
+    /** A key's steps end at the first step of {@code key + 1}, which may be the key count. */
+    int getFirstStep(int key) {
+        return keyFirstSteps[key];
+    }
+
+    /** A key's fields end at the first field of {@code key + 1}, which may be the key count. */
+    int getFirstField(int key) {
+        return keyFirstFields[key];
     }
 
     int getFieldCount() {
@@ -161,28 +138,44 @@ final class ShardHistory {
 
     /** Returns the index of a field, or {@link #NO_FIELD} if no step names it. */
     int findField(int key, String name) {
-        return fieldsByKeyAndName.get(packIndexes(key, nameIndexes.getInt(name)));
+        int nameIndex = records.nameIndexes.getOrDefault(name, ShardRecords.NO_NAME);
+        int low = keyFirstFields[key];
+        int high = keyFirstFields[key + 1];
+        while (low < high) {
+            int field = (low + high) >>> 1;
+            int fieldNameIndex = records.getNameIndex(getFirstOp(field));
+            if (fieldNameIndex == nameIndex) {
+                return field;
+            } else if (fieldNameIndex < nameIndex) {
+                low = field + 1;
+            } else {
+                high = field;
+            }
+        }
+        return NO_FIELD;
     }
 
     String getFieldName(int field) {
-        return names.get(fieldNames.getInt(field));
+        return records.fieldNames.get(records.getNameIndex(getFirstOp(field)));
     }
 
     String describeField(int field) {
-        return id.service() + "/" + getKeyName(fieldKeys.getInt(field)) + " field '" + getFieldName(field) + "'";
+        return getId().service() + "/" + getKeyName(fieldKeys.getInt(field)) + " field '" + getFieldName(field) + "'";
     }
 
     int getFirstOp(int field) {
-        return opLists.getFirst(fieldLists.getInt(field));
+        return fieldFirstOps.getInt(field);
     }
 
-    /** Returns the first {@code get_all} of the field's key. */
+    /** Returns the first {@code get_all} of the field's key, or {@link Chains#END}. */
     int getFirstGetAll(int field) {
-        return opLists.getFirst(getAllLists.getInt(fieldKeys.getInt(field)));
+        return keyFirstGetAlls.getInt(fieldKeys.getInt(field));
     }
 
+    /** Returns the next operation of the same list, or {@link Chains#END}. */
     int getNextOp(int op) {
-        return opLists.getNext(op);
+        int distance = opDistances.getInt(op);
+        return distance == 0 ? Chains.END : op + distance;
     }
 
     int getOpCount() {
@@ -190,15 +183,15 @@ final class ShardHistory {
     }
 
     OpKind getKind(int op) {
-        return KINDS[opKinds[op]];
+        return records.getKind(op);
     }
 
     long getArgument(int op) {
-        return opArguments.getLong(op);
+        return records.opArguments.get(op);
     }
 
     Op.Apply getApplication(int op) {
-        return applications.get((int) getArgument(op));
+        return records.applications.get((int) getArgument(op));
     }
 
     /** Returns the value after {@code op} ran on {@code current}, or null if it is an add that does not apply. */
@@ -206,11 +199,11 @@ final class ShardHistory {
         long argument = getArgument(op);
         return switch (getKind(op)) {
             case SET_INTEGER -> Value.of(argument);
-            case SET_OTHER -> otherValues.get((int) argument);
+            case SET_OTHER -> records.otherValues.get((int) argument);
             case ADD -> Arithmetic.computeSum(current, argument);
             case APPLY -> {
                 Op.Apply apply = getApplication(op);
-                yield evaluator.evaluate(id.service(), apply.operation(), current, apply.argument());
+                yield evaluator.evaluate(getId().service(), apply.operation(), current, apply.argument());
             }
             case GET, GET_ALL, AT_LEAST_TRUE, AT_LEAST_FALSE -> current;
         };
@@ -221,38 +214,44 @@ final class ShardHistory {
     }
 
     int getStepCount() {
-        return stepPositions.size();
+        return records.stepPositions.size();
     }
 
     long getPosition(int step) {
-        return stepPositions.getLong(step);
+        return records.stepPositions.get(step);
     }
 
-    long getRequestId(int step) {
-        return stepRequestIds.getLong(step);
+    /** Returns the index of the step's request in the {@link RequestTable}. */
+    int getRequest(int step) {
+        return records.stepRequests.getInt(step);
     }
 
     int getMember(int step) {
-        return stepMembers.getInt(step);
-    }
-
-    int getKey(int step) {
-        return stepKeys.getInt(step);
+        return requests.getMember(getRequest(step));
     }
 
     int getStepEpoch(int step) {
-        return stepEpochs.getInt(step);
+        long position = getPosition(step);
+        int epoch = 0;
+        while (epoch < records.getEpoch() && records.activationPositions.getLong(epoch) < position) {
+            epoch++;
+        }
+        return epoch;
     }
 
     String describeStep(int step) {
-        return RequestIds.format(getRequestId(step)) + " at position " + getPosition(step) + " of " + id;
+        return records.describeStep(requests.getRequestId(getRequest(step)), getPosition(step));
     }
 
-    IntArrayList getSendSteps() {
-        return sendSteps;
+    int getSendCount() {
+        return records.childIds.size();
     }
 
-    LongArrayList getSendChildIds() {
-        return sendChildIds;
+    int getSenderRequest(int send) {
+        return records.senderRequests.getInt(send);
+    }
+
+    long getChildId(int send) {
+        return records.childIds.get(send);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,24 +24,27 @@ public final class Verification {
     private final int stepCount;
     private final Parallelism parallelism;
     private final RequestTable requests;
+    private final AtomicIntegerArray stepCounts;
     private final List<ShardReplay> replays;
     private final Map<ShardId, ShardReplay> replaysByShard = new HashMap<>();
     private final List<Verdict.RepairStatistics> statistics = new ArrayList<>();
 
     Verification(
-            List<ShardHistory> shards,
+            List<ShardRecords> records,
             KeyDirectory keys,
             Members members,
+            RequestTable requests,
             OperationEvaluator evaluator,
             Violations violations) {
-        this.shards = shards;
+        this.requests = requests;
         this.keys = keys;
         this.members = members;
         this.violations = violations;
         stepCount = Math.toIntExact(
-                shards.stream().mapToLong(ShardHistory::getStepCount).sum());
+                records.stream().mapToLong(shard -> shard.stepRequests.size()).sum());
         parallelism = Parallelism.forStepCount(stepCount);
-        requests = new RequestTable(shards, stepCount, parallelism);
+        stepCounts = new AtomicIntegerArray(requests.getIndexLimit());
+        shards = parallelism.mapElements(records, this::indexShard);
         replays = shards.stream()
                 .map(shard -> new ShardReplay(shard, members, evaluator, violations))
                 .toList();
@@ -56,18 +60,26 @@ public final class Verification {
         }
     }
 
+    private ShardHistory indexShard(ShardRecords records) {
+        // In order of arrival, consecutive steps have nearby request indexes.
+        for (int step = 0; step < records.stepRequests.size(); step++) {
+            stepCounts.incrementAndGet(records.stepRequests.getInt(step));
+        }
+        return new ShardHistory(records, requests);
+    }
+
     private Verdict.RepairStatistics computeStatistics(int epoch, int taintDepth) {
-        var stepCounts = parallelism
+        var memberSteps = parallelism
                 .streamIndexes(members.getCount())
                 .filter(member -> members.getRemovalEpoch(member) == epoch)
-                .map(member -> requests.countSteps(members.getRequestId(member)))
+                .map(stepCounts::get)
                 .summaryStatistics();
         long changedFieldCount = replays.stream()
                 .flatMap(replay -> Arrays.stream(replay.getChanges(epoch)))
                 .filter(Objects::nonNull)
                 .count();
         return new Verdict.RepairStatistics(
-                (int) stepCounts.getCount(), stepCounts.getSum(), changedFieldCount, taintDepth);
+                (int) memberSteps.getCount(), memberSteps.getSum(), changedFieldCount, taintDepth);
     }
 
     /**
@@ -77,7 +89,8 @@ public final class Verification {
      * @param responseEpoch the repair epoch of the response
      */
     public void checkAcknowledgement(long requestId, int minStepCount, int responseEpoch) {
-        int recordedStepCount = requests.countSteps(requestId);
+        int request = requests.find(requestId);
+        int recordedStepCount = request == RequestTable.NONE ? 0 : stepCounts.get(request);
         if (recordedStepCount < minStepCount) {
             violations.add(
                     Check.ACKNOWLEDGEMENT,
@@ -105,7 +118,9 @@ public final class Verification {
     }
 
     private @Nullable Change removeExpectedChange(int epoch, KeyDirectory.@Nullable Location location, String name) {
-        int field = location == null ? ShardHistory.NO_FIELD : location.shard().findField(location.key(), name);
+        int field = location == null
+                ? ShardHistory.NO_FIELD
+                : getReplay(location).getHistory().findField(location.key(), name);
         if (location == null || field == ShardHistory.NO_FIELD) {
             return null;
         }
@@ -126,16 +141,21 @@ public final class Verification {
         }
     }
 
+    public long getKeyCount() {
+        return shards.stream().mapToLong(ShardHistory::getKeyCount).sum();
+    }
+
     /** Returns the fields that a key has at the end of the history without the closures. */
     public Map<String, Value> getExpectedValues(String service, String key) {
         Map<String, Value> values = new TreeMap<>();
         KeyDirectory.Location location = keys.find(service, key);
         if (location != null) {
-            Chains fields = location.shard().getFieldsByKey();
             ShardReplay replay = getReplay(location);
-            for (int field = fields.getFirst(location.key()); field != Chains.END; field = fields.getNext(field)) {
+            ShardHistory shard = replay.getHistory();
+            int endField = shard.getFirstField(location.key() + 1);
+            for (int field = shard.getFirstField(location.key()); field < endField; field++) {
                 if (!replay.getFinalValue(field).equals(Value.ABSENT)) {
-                    values.put(location.shard().getFieldName(field), replay.getFinalValue(field));
+                    values.put(shard.getFieldName(field), replay.getFinalValue(field));
                 }
             }
         }
@@ -152,7 +172,7 @@ public final class Verification {
 
     /** Returns the size of the closure that key-granular tracking would give for the repair of {@code epoch}. */
     public int countKeyLevelSuspects(int epoch) {
-        return KeyLevelClosure.countSuspects(epoch, shards, requests, members, parallelism);
+        return KeyLevelClosure.countSuspects(epoch, shards, requests, members);
     }
 
     /** Reports the changes that were not passed to {@link #checkChange}, and returns the verdict. Call it once. */
@@ -172,6 +192,6 @@ public final class Verification {
     }
 
     private ShardReplay getReplay(KeyDirectory.Location location) {
-        return Objects.requireNonNull(replaysByShard.get(location.shard().getId()));
+        return Objects.requireNonNull(replaysByShard.get(location.shard()));
     }
 }

@@ -1,11 +1,13 @@
 package dev.untaint.benchmarks.verification;
 
-import dev.untaint.client.AdminClient;
 import dev.untaint.oracle.Repair;
 import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** The members of a repair, as its report lists them. Immutable. */
 public final class Closure {
@@ -18,17 +20,24 @@ public final class Closure {
         this.marked = marked;
     }
 
-    public static Closure read(AdminClient admin, String repairId) throws InterruptedException {
+    static Closure parse(List<CompressedList> lists) {
         var members = new LongArrayList();
         var marked = new LongArrayList();
-        admin.forEachLine(AdminClient.getRepairPath(repairId) + "/requests", line -> {
-            long requestId = RequestIds.parse(line.required("request_id").stringValue());
-            members.add(requestId);
-            if (line.required("marked").booleanValue()) {
-                marked.add(requestId);
+        lists.forEach(list -> list.forEachBlock(lines -> {
+            LongArrayList blockMembers = parseIds(lines.stream());
+            LongArrayList blockMarked = parseIds(
+                    lines.stream().filter(line -> line.required("marked").booleanValue()));
+            synchronized (members) {
+                members.addAll(blockMembers);
+                marked.addAll(blockMarked);
             }
-        });
+        }));
         return new Closure(members.toLongArray(), marked.toLongArray());
+    }
+
+    private static LongArrayList parseIds(Stream<JsonNode> lines) {
+        return LongArrayList.toList(lines.mapToLong(
+                line -> RequestIds.parse(line.required("request_id").stringValue())));
     }
 
     public boolean contains(long requestId) {

@@ -1,14 +1,10 @@
 package dev.untaint.benchmarks.verification;
 
-import com.github.luben.zstd.ZstdInputStream;
-import dev.untaint.benchmarks.BenchmarkException;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.examples.tamberlo.Audit;
 import dev.untaint.examples.tamberlo.Pricing;
 import dev.untaint.examples.tamberlo.Seller;
 import dev.untaint.oracle.JsonValues;
@@ -17,20 +13,13 @@ import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.StringJoiner;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -39,52 +28,153 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Verifies the first repair of an idle cluster with the oracle: the exported history, the clients' acknowledgements,
- * the closure, the reported changes, and the final value of every key.
+ * the closure, the reported changes, and the final value of every key. The cluster computes its lists and reads its
+ * keys while the history is exported and replayed. Owned by one thread.
  */
-public final class RepairVerifier {
+public final class RepairVerifier implements AutoCloseable {
     private static final int EPOCH = 1;
-    private static final int THREADS_PER_CORE = 6;
 
-    /** Each export scans the whole history of its group, so more of them gain little. */
-    private static final int MAX_EXPORTS_PER_GROUP = 6;
-
-    private final ClusterFile cluster;
-    private final AdminClient admin;
+    private final List<GroupClient> groups;
     private final KeyReader reader;
     private final Consumer<String> progress;
+    private final Tasks tasks = new Tasks();
 
-    public RepairVerifier(ClusterFile cluster, AdminClient admin, KeyReader reader, Consumer<String> progress) {
-        this.cluster = cluster;
-        this.admin = admin;
+    /** {@code leaderNames} are the last known leaders, which are asked first. */
+    public RepairVerifier(ClusterFile cluster, Set<String> leaderNames, KeyReader reader, RetryPolicy retries) {
         this.reader = reader;
-        this.progress = progress;
+        this.progress = retries.log();
+        groups = IntStream.range(0, cluster.getLogGroupCount())
+                .mapToObj(group -> new GroupClient(
+                        group,
+                        cluster.getLogNodes(group).stream()
+                                .sorted(Comparator.comparing(node -> !leaderNames.contains(node.name())))
+                                .map(node -> AdminClient.createForNode(cluster, node))
+                                .toList(),
+                        retries))
+                .toList();
     }
 
     /** The findings, and the first few violations of each check. The repair is right if there are none. */
     public record Outcome(RepairFindings findings, long restoredSettlements, List<String> violations) {}
 
+    public Closure readClosure(String repairId) throws InterruptedException {
+        var timer = new StageTimer(progress);
+        Closure closure = Closure.parse(Tasks.getResults(startDownloads(repairId, "requests")));
+        timer.finishStage("read the closure");
+        return closure;
+    }
+
     /** {@code samples} holds the requests of every phase. */
     public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples, boolean resubmitted)
             throws InterruptedException {
-        progress.accept("Verifying: exporting the history");
-        var oracle = new Oracle(List.of(closure.toRepair(Workload.ATTACKER)), RepairVerifier::evaluateOperation);
-        var settlements = new SettlementCheck();
-        Consumer<Step> listener = resubmitted ? settlements::addStep : _ -> {};
-        runInParallel(splitHistoryExport(), path -> oracle.readHistory(openCompressedList(path), listener));
+        progress.accept("Verifying with the oracle");
+        var timer = new StageTimer(progress);
+        List<Future<CompressedList>> changes = startDownloads(status.getId(), "changes");
+        List<Future<CompressedList>> effects = startDownloads(status.getId(), "effects");
+        try (var storedValues = new StoredValues(reader)) {
+            var oracle = new Oracle(
+                    List.of(closure.toRepair(Workload.ATTACKER)),
+                    RepairVerifier::evaluateOperation,
+                    storedValues::addKey);
+            var settlements = new SettlementCheck();
+            long byteCount = exportHistory(oracle, resubmitted ? settlements::addStep : _ -> {});
+            timer.finishStage("exported the history, %,d MiB,".formatted(byteCount >> 20));
 
-        progress.accept("Verifying: replaying it without the closure");
-        Verification verification = oracle.replay();
+            Verification verification = oracle.replay();
+            timer.finishStage("replayed it without the closure");
+            Future<Integer> suspectCount = tasks.start(() -> verification.countKeyLevelSuspects(EPOCH));
+            checkAcknowledgements(verification, samples);
+            timer.finishStage("checked the acknowledgements");
+            Map<String, Long> changeCounts = checkChanges(verification, Tasks.getResults(changes));
+            timer.finishStage("checked the changes");
+            Map<String, Map<String, Long>> effectCounts = countEffects(Tasks.getResults(effects));
+            timer.finishStage("counted the effects");
+            long keyCount = storedValues.check(verification);
+            timer.finishStage("checked %,d keys of the shards".formatted(keyCount));
+
+            Verdict verdict = verification.finish();
+            List<String> violations = findViolations(status, closure, verdict);
+            if (keyCount != verification.getKeyCount()) {
+                violations.add("the verifier read " + keyCount + " keys, expected " + verification.getKeyCount());
+            }
+            long restoredCount = settlements.check(
+                    closure::contains,
+                    seller ->
+                            verification.getExpectedValues(Seller.NAME, seller).get(Seller.PAYOUT_RATE.name()),
+                    violations);
+            Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
+            var findings = new RepairFindings(
+                    Tasks.getResult(suspectCount),
+                    statistics.taintDepth(),
+                    statistics.getStepsPerMember(),
+                    verdict.stepCount(),
+                    changeCounts,
+                    effectCounts);
+            timer.finishStage("counted the key-level suspects");
+            return new Outcome(findings, restoredCount, violations);
+        }
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+        groups.forEach(GroupClient::close);
+    }
+
+    private List<Future<CompressedList>> startDownloads(String repairId, String list) {
+        return tasks.startAll(
+                groups, group -> CompressedList.download(group, AdminClient.getRepairPath(repairId) + "/" + list));
+    }
+
+    /** Returns the number of bytes received. The pages have no trace ids, which the selector does not use. */
+    private long exportHistory(Oracle oracle, Consumer<Step> listener) throws InterruptedException {
+        List<Future<Long>> exports = tasks.startAll(
+                groups, group -> HistoryExport.readPages(group, page -> oracle.readHistoryPage(page, listener)));
+        return Tasks.getResults(exports).stream().mapToLong(count -> count).sum();
+    }
+
+    private static void checkAcknowledgements(Verification verification, Collection<SampleLog> samples) {
         samples.forEach(log -> log.stream()
                 .parallel()
                 .filter(sample -> sample.kind().isCommand() && sample.isSuccessful())
                 .forEach(sample ->
                         verification.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch())));
-        String repairPath = AdminClient.getRepairPath(status.getId());
-        Map<String, Long> changeCounts = checkChanges(verification, repairPath);
-        int suspectCount = verification.countKeyLevelSuspects(EPOCH);
-        checkFinalValues(verification);
+    }
 
-        Verdict verdict = verification.finish();
+    private static Map<String, Long> checkChanges(Verification verification, List<CompressedList> lists) {
+        var countsByService = new ConcurrentSkipListMap<String, Long>();
+        lists.forEach(list -> list.forEachBlock(lines -> {
+            for (JsonNode line : lines) {
+                verification.checkChange(
+                        EPOCH,
+                        line.required("service").stringValue(),
+                        line.required("key").stringValue(),
+                        line.required("field").stringValue(),
+                        JsonValues.parse(line.path("before")),
+                        JsonValues.parse(line.path("after")));
+            }
+            addCounts(countsByService, lines, "service");
+        }));
+        return countsByService;
+    }
+
+    private static Map<String, Map<String, Long>> countEffects(List<CompressedList> lists) {
+        var counts = new ConcurrentSkipListMap<String, Map<String, Long>>();
+        lists.forEach(list -> list.forEachBlock(lines -> lines.stream()
+                .collect(Collectors.groupingBy(line -> line.required("type").stringValue()))
+                .forEach((type, effects) -> addCounts(
+                        counts.computeIfAbsent(type, _ -> new ConcurrentSkipListMap<>()), effects, "status"))));
+        return counts;
+    }
+
+    /** Counts {@code lines} by the value of their {@code member}. */
+    private static void addCounts(Map<String, Long> counts, List<JsonNode> lines, String member) {
+        lines.stream()
+                .collect(Collectors.groupingBy(line -> line.required(member).stringValue(), Collectors.counting()))
+                .forEach((value, count) -> counts.merge(value, count, Long::sum));
+    }
+
+    private static List<String> findViolations(RepairStatus status, Closure closure, Verdict verdict) {
         Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
         var violations = new ArrayList<>(verdict.examples());
         checkCount(violations, "marked_requests", status.getMarkedRequests(), closure.getMarkedCount());
@@ -93,107 +183,7 @@ public final class RepairVerifier {
         if (!verdict.isVerified()) {
             violations.addFirst("violations by check: " + verdict.violationCounts());
         }
-        long restoredCount = settlements.check(
-                closure::contains,
-                seller -> verification.getExpectedValues(Seller.NAME, seller).get(Seller.PAYOUT_RATE.name()),
-                violations);
-        var findings = new RepairFindings(
-                suspectCount,
-                statistics.taintDepth(),
-                statistics.getStepsPerMember(),
-                verdict.stepCount(),
-                changeCounts,
-                countEffects(repairPath));
-        return new Outcome(findings, restoredCount, violations);
-    }
-
-    private InputStream openCompressedList(String path) throws InterruptedException {
-        try {
-            return new ZstdInputStream(admin.openList(path + "&compression=zstd"));
-        } catch (IOException e) {
-            throw new BenchmarkException("cannot decompress " + path, e);
-        }
-    }
-
-    /** Passes the lines of a report's list to {@code consumer}, on one thread per log group. */
-    private void forEachLine(String path, Consumer<JsonNode> consumer) throws InterruptedException {
-        runInParallel(
-                IntStream.range(0, cluster.getLogGroupCount()).boxed().toList(),
-                group -> admin.forEachLine(path + "?group=" + group, consumer));
-    }
-
-    /** Returns paths that together export every shard once. One export keeps one core busy on each side. */
-    private List<String> splitHistoryExport() {
-        int partCount = Math.clamp(
-                Runtime.getRuntime().availableProcessors() / cluster.getLogGroupCount(), 1, MAX_EXPORTS_PER_GROUP);
-        var paths = new ArrayList<String>();
-        cluster.toTopology().getShards().stream()
-                .collect(Collectors.groupingBy(ShardInfo::group))
-                .forEach((group, shards) -> {
-                    for (int part = 0; part < Math.min(partCount, shards.size()); part++) {
-                        var shardIds = new StringJoiner(",");
-                        for (int index = part; index < shards.size(); index += partCount) {
-                            shardIds.add(Integer.toString(shards.get(index).id()));
-                        }
-                        paths.add("/v1/history?group=" + group + "&shard_ids=" + shardIds);
-                    }
-                });
-        return paths;
-    }
-
-    private Map<String, Long> checkChanges(Verification verification, String repairPath) throws InterruptedException {
-        var countsByService = new ConcurrentSkipListMap<String, Long>();
-        forEachLine(repairPath + "/changes", line -> {
-            String service = line.required("service").stringValue();
-            countsByService.merge(service, 1L, Long::sum);
-            verification.checkChange(
-                    EPOCH,
-                    service,
-                    line.required("key").stringValue(),
-                    line.required("field").stringValue(),
-                    JsonValues.parse(line.path("before")),
-                    JsonValues.parse(line.path("after")));
-        });
-        return countsByService;
-    }
-
-    private Map<String, Map<String, Long>> countEffects(String repairPath) throws InterruptedException {
-        var counts = new ConcurrentSkipListMap<String, Map<String, Long>>();
-        forEachLine(
-                repairPath + "/effects",
-                line -> counts.computeIfAbsent(line.required("type").stringValue(), _ -> new ConcurrentSkipListMap<>())
-                        .merge(line.required("status").stringValue(), 1L, Long::sum));
-        return counts;
-    }
-
-    private void checkFinalValues(Verification verification) throws InterruptedException {
-        var batches = new ArrayList<Audit.Request>();
-        verification.forEachKey((service, key) -> {
-            if (batches.isEmpty()
-                    || !batches.getLast().service().equals(service)
-                    || batches.getLast().keys().size() == KeyReader.BATCH_SIZE) {
-                batches.add(new Audit.Request(service, new ArrayList<>()));
-            }
-            batches.getLast().keys().add(key);
-        });
-        progress.accept("Verifying: reading %,d keys from the shards"
-                .formatted(
-                        batches.stream().mapToLong(batch -> batch.keys().size()).sum()));
-        // The keys come shard by shard. In that order only one shard would be busy at a time.
-        Collections.shuffle(batches, new SplittableRandom(0));
-        runInParallel(batches, batch -> {
-            List<Audit.KeyExport> exports = reader.readKeys(batch.service(), batch.keys());
-            for (int index = 0; index < batch.keys().size(); index++) {
-                verification.checkFinalValues(batch.service(), batch.keys().get(index), toValues(exports.get(index)));
-            }
-        });
-    }
-
-    private static Map<String, Value> toValues(Audit.KeyExport export) {
-        var values = new HashMap<String, Value>();
-        export.integers().forEach((name, number) -> values.put(name, Value.of(number)));
-        export.strings().forEach((name, text) -> values.put(name, Value.of(text)));
-        return values;
+        return violations;
     }
 
     private static void checkCount(List<String> violations, String member, long reported, long expected) {
@@ -210,31 +200,5 @@ public final class RepairVerifier {
         return Value.of(Pricing.KEEP_MAXIMUM
                 .body()
                 .apply(current instanceof Value.Int(long number) ? number : null, candidate));
-    }
-
-    @FunctionalInterface
-    private interface Task<T> {
-        void run(T input) throws InterruptedException;
-    }
-
-    private static <T> void runInParallel(List<T> inputs, Task<T> task) throws InterruptedException {
-        // More threads than cores, because the reads of keys mostly wait for the network.
-        ExecutorService executor = Executors.newFixedThreadPool(
-                THREADS_PER_CORE * Runtime.getRuntime().availableProcessors());
-        try {
-            List<Future<T>> results = inputs.stream()
-                    .map(input -> executor.submit(() -> {
-                        task.run(input);
-                        return input;
-                    }))
-                    .toList();
-            for (Future<T> result : results) {
-                result.get();
-            }
-        } catch (ExecutionException e) {
-            throw new BenchmarkException("verification failed to run: " + e.getCause(), e);
-        } finally {
-            executor.shutdownNow();
-        }
     }
 }

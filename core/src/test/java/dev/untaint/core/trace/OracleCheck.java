@@ -2,24 +2,18 @@ package dev.untaint.core.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.Repair;
-import dev.untaint.oracle.ShardId;
-import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,7 +30,12 @@ final class OracleCheck {
                         .toList(),
                 (_, _, current, argument) ->
                         convertValue(TestCluster.evaluateOperation(restoreValue(current), restoreValue(argument))));
-        cluster.records.forEach(stored -> addRecord(oracle, stored));
+        var page = new HistoryPageWriter(true);
+        for (StoredRecord stored : cluster.records) {
+            var shard = new ShardInfo(stored.shardId(), "service" + stored.shardId(), 0, 0);
+            page.addRecord(shard, stored.position(), stored.record());
+        }
+        oracle.readHistoryPage(page.toByteArray(), _ -> {});
         Verification verification = oracle.replay();
         for (StoredRecord stored : cluster.records) {
             if (stored.record() instanceof StreamRecord.Compensated record) {
@@ -62,60 +61,21 @@ final class OracleCheck {
         assertThat(verdict.isVerified()).as(verdict::toString).isTrue();
     }
 
-    private static void addRecord(Oracle oracle, StoredRecord stored) {
-        ShardId shard = new ShardId("service" + stored.shardId(), 0);
-        if (stored.record() instanceof StreamRecord.Activation activation) {
-            oracle.addActivation(shard, stored.position(), activation.epoch());
-        } else if (stored.record() instanceof StreamRecord.Step step) {
-            RequestInfo request = step.request();
-            oracle.addStep(new Step(
-                    shard,
-                    stored.position(),
-                    step.key(),
-                    request.id(),
-                    request.parentId(),
-                    request.principal(),
-                    request.traceId().toString(),
-                    step.ops().stream().map(OracleCheck::convertOp).toList()));
-        }
-    }
-
     private static Repair convertClosure(Closure closure) {
         MemberBatch members = MemberBatch.merge(closure.batches());
         Selector selector = closure.selector();
-        long[] requestIds = selector.requestIds();
-        List<TraceId> traceIds = selector.traceIds();
         return new Repair(
-                new dev.untaint.oracle.Selector(
+                dev.untaint.oracle.Selector.of(
                         selector.principal(),
                         selector.fromMillis(),
                         selector.toMillis(),
-                        requestIds == null
-                                ? null
-                                : Arrays.stream(requestIds).boxed().collect(Collectors.toSet()),
-                        traceIds == null
-                                ? null
-                                : traceIds.stream().map(TraceId::toString).collect(Collectors.toSet())),
+                        selector.requestIds(),
+                        selector.traceIds()),
                 members.ids(),
                 IntStream.range(0, members.size())
                         .filter(index -> members.causes()[index] == MemberBatch.MARKED)
                         .mapToLong(index -> members.ids()[index])
                         .toArray());
-    }
-
-    private static dev.untaint.oracle.Op convertOp(Op op) {
-        return switch (op) {
-            case Op.Get get -> new dev.untaint.oracle.Op.Get(get.field(), dev.untaint.oracle.Op.Get.UNKNOWN_VERSION);
-            case Op.GetAll _ -> new dev.untaint.oracle.Op.GetAll();
-            case Op.AtLeast test -> new dev.untaint.oracle.Op.AtLeast(test.field(), test.threshold(), test.result());
-            case Op.Put put -> new dev.untaint.oracle.Op.Set(put.field(), convertValue(put.after()));
-            case Op.Add add -> new dev.untaint.oracle.Op.Add(add.field(), add.delta());
-            case Op.Apply apply ->
-                new dev.untaint.oracle.Op.Apply(
-                        apply.field(), apply.operation(), convertValue(apply.argument()), convertValue(apply.after()));
-            case Op.Send send -> new dev.untaint.oracle.Op.Send(send.childId());
-            case Op.Emit emit -> new dev.untaint.oracle.Op.Emit(Ids.formatEffectId(emit.effectId()), emit.type());
-        };
     }
 
     private static dev.untaint.oracle.Value convertValue(Value value) {

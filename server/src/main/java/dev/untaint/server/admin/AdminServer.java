@@ -75,6 +75,7 @@ public final class AdminServer implements AutoCloseable {
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);
         new ClusterEndpoints(services).register(routes);
+        new HistoryEndpoints(services).register(routes);
         new ThroughputEndpoint(services).register(routes);
         new LayoutEndpoints(services.local(), services.routing(), cluster).register(routes);
         routes.exception(HttpResponseException.class, this::respondWithError);

@@ -4,24 +4,17 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
-import dev.untaint.core.history.History;
-import dev.untaint.server.admin.format.ApiException;
-import dev.untaint.server.admin.format.HistoryJson;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
-/** The calls about the whole cluster: its status and its history. */
+/** The calls about the whole cluster: its status, checkpoints and counters. */
 final class ClusterEndpoints {
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
 
@@ -68,7 +61,6 @@ final class ClusterEndpoints {
                         CHECKPOINT_TIMEOUT,
                         this::createCheckpoint,
                         routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)));
-        routes.get("/v1/history", routing.asGroupList(this::prepareHistory));
         routes.get(
                 "/v1/counters",
                 context -> Json.respond(
@@ -146,33 +138,5 @@ final class ClusterEndpoints {
             routing.callGroup(context, group, CHECKPOINT_TIMEOUT).close();
         }
         Json.respond(context, Map.of());
-    }
-
-    /** The parameter {@code shard_ids} limits the export to those shards, so that clients can export in parallel. */
-    private Routing.ListWriter prepareHistory(Context context) {
-        IntPredicate isSelected = parseShardIds(context.queryParam("shard_ids"));
-        History history = local.readGroup(LogGroup::getHistory);
-        long endOffset = history.getEndOffset();
-        return json -> {
-            HistoryJson lines =
-                    new HistoryJson(json, replicas.getContext().topology().get(), false);
-            history.scan(history.getStartOffset(), endOffset, stored -> {
-                if (isSelected.test(stored.shardId())) {
-                    lines.writeRecord(stored);
-                }
-                return true;
-            });
-        };
-    }
-
-    private static IntPredicate parseShardIds(@Nullable String text) {
-        if (text == null) {
-            return _ -> true;
-        }
-        try {
-            return IntOpenHashSet.toSet(Arrays.stream(text.split(",", -1)).mapToInt(Integer::parseInt))::contains;
-        } catch (NumberFormatException e) {
-            throw ApiException.createInvalid("shard_ids must be comma-separated integers, but is " + text);
-        }
     }
 }

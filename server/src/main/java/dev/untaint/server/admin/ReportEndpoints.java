@@ -105,9 +105,9 @@ final class ReportEndpoints {
 
     /** Copies the lines of all groups, or of the one that the call names, without parsing them. */
     private void relayParts(Context context, String path) throws IOException {
-        context.contentType(Json.LINES_TYPE);
+        String target = Routing.setListType(context) ? path + "?compression=zstd" : path;
         for (int group : routing.selectGroups(context)) {
-            try (InputStream lines = leaders.get(group, Routing.addGroup(path, group), LeaderClient.LONG_TIMEOUT)) {
+            try (InputStream lines = leaders.get(group, Routing.addGroup(target, group), LeaderClient.LONG_TIMEOUT)) {
                 lines.transferTo(context.res().getOutputStream());
             }
         }

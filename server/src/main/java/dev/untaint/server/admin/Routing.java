@@ -77,6 +77,7 @@ final class Routing {
                     // The response stays open, so that a failure can still abort it.
                     try (OutputStream body = compressed
                                     ? new ZstdOutputStream(CloseShieldOutputStream.wrap(out), ZSTD_LEVEL)
+                                            .setChecksum(true)
                                     : CloseShieldOutputStream.wrap(out);
                             JsonGenerator json = Json.MAPPER.createGenerator(body)) {
                         writer.write(json);
@@ -93,7 +94,7 @@ final class Routing {
     }
 
     /** Returns whether the list is compressed. Each group's part is a frame, so other nodes relay it unchanged. */
-    private static boolean setListType(Context context) {
+    static boolean setListType(Context context) {
         String compression = context.queryParam("compression");
         if (compression != null && !compression.equals("zstd")) {
             throw ApiException.createInvalid("compression must be zstd, but is " + compression);
@@ -117,7 +118,7 @@ final class Routing {
         return context.queryParam(GROUP_PARAMETER) != null;
     }
 
-    /** Serves a call that only nodes make, always with the parameter {@code group}. */
+    /** Serves a call that needs the parameter {@code group}. */
     Handler onGroup(Handler handler) {
         return byGroup(LeaderClient.LONG_TIMEOUT, handler, _ -> {
             throw ApiException.createInvalid("the call needs the parameter " + GROUP_PARAMETER);

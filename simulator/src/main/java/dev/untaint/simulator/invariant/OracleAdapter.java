@@ -2,18 +2,13 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.oracle.Oracle;
-import dev.untaint.oracle.ShardId;
-import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -21,11 +16,8 @@ import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
@@ -39,7 +31,9 @@ final class OracleAdapter {
                         .toList(),
                 (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
                         ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
-        run.getDurableState().getRecords().forEach(durable -> addRecord(oracle, run.getDurableState(), durable));
+        var page = new HistoryPageWriter(true);
+        run.getDurableState().getRecords().forEach(durable -> addRecord(page, run.getDurableState(), durable));
+        oracle.readHistoryPage(page.toByteArray(), _ -> {});
         Verification verification = oracle.replay();
         run.forEachRecord(
                 StreamRecord.Compensated.class,
@@ -62,67 +56,36 @@ final class OracleAdapter {
         return verification.finish();
     }
 
-    private static ShardId convertShard(ShardInfo shard) {
-        return new ShardId(shard.service(), shard.index());
-    }
-
     /** As in an export, the whole history of a key is on its present owner. */
-    private static void addRecord(Oracle oracle, DurableState durableState, DurableRecord durable) {
+    private static void addRecord(HistoryPageWriter page, DurableState durableState, DurableRecord durable) {
         if (durable.record() instanceof StreamRecord.Activation activation) {
             for (ShardInfo shard : durableState.findInheritingShards(durable)) {
-                oracle.addActivation(convertShard(shard), durable.position(), activation.epoch());
+                page.addRecord(shard, durable.position(), activation);
             }
         } else if (durable.record() instanceof StreamRecord.Step step) {
-            RequestInfo request = step.request();
             Topology topology = durableState.getTopology();
-            oracle.addStep(new Step(
-                    convertShard(topology.getShard(
-                            topology.followSplits(durable.shard().id(), step.key()))),
-                    durable.position(),
-                    step.key(),
-                    request.id(),
-                    request.parentId(),
-                    request.principal(),
-                    request.traceId().toString(),
-                    step.ops().stream().map(OracleAdapter::convertOp).toList()));
+            ShardInfo owner =
+                    topology.getShard(topology.followSplits(durable.shard().id(), step.key()));
+            page.addRecord(owner, durable.position(), step);
         }
     }
 
     private static dev.untaint.oracle.Repair convertClosure(Closure closure) {
         Selector selector = closure.selector();
-        long[] ids = selector.requestIds();
-        List<TraceId> traceIds = selector.traceIds();
         long[] marked = closure.batches().stream()
                 .flatMapToLong(batch -> IntStream.range(0, batch.size())
                         .filter(index -> batch.causes()[index] == MemberBatch.MARKED)
                         .mapToLong(index -> batch.ids()[index]))
                 .toArray();
         return new dev.untaint.oracle.Repair(
-                new dev.untaint.oracle.Selector(
+                dev.untaint.oracle.Selector.of(
                         selector.principal(),
                         selector.fromMillis(),
                         selector.toMillis(),
-                        ids == null ? null : Arrays.stream(ids).boxed().collect(Collectors.toSet()),
-                        traceIds == null
-                                ? null
-                                : traceIds.stream().map(TraceId::toString).collect(Collectors.toSet())),
+                        selector.requestIds(),
+                        selector.traceIds()),
                 ReferenceModel.streamMembers(closure).toArray(),
                 marked);
-    }
-
-    private static dev.untaint.oracle.Op convertOp(Op op) {
-        return switch (op) {
-            case Op.Get get -> new dev.untaint.oracle.Op.Get(get.field(), get.version());
-            case Op.GetAll _ -> new dev.untaint.oracle.Op.GetAll();
-            case Op.AtLeast test -> new dev.untaint.oracle.Op.AtLeast(test.field(), test.threshold(), test.result());
-            case Op.Put put -> new dev.untaint.oracle.Op.Set(put.field(), convertValue(put.after()));
-            case Op.Add add -> new dev.untaint.oracle.Op.Add(add.field(), add.delta());
-            case Op.Apply apply ->
-                new dev.untaint.oracle.Op.Apply(
-                        apply.field(), apply.operation(), convertValue(apply.argument()), convertValue(apply.after()));
-            case Op.Send send -> new dev.untaint.oracle.Op.Send(send.childId());
-            case Op.Emit emit -> new dev.untaint.oracle.Op.Emit(Ids.formatEffectId(emit.effectId()), emit.type());
-        };
     }
 
     private static dev.untaint.oracle.Value convertValue(Value value) {

@@ -1,0 +1,34 @@
+package dev.untaint.benchmarks.verification;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Logs the duration of each stage of a verification, with the CPU time of this process. Owned by one thread. */
+final class StageTimer {
+    private final Consumer<String> progress;
+    private long startNanos = System.nanoTime();
+    private Duration startCpuTime = getCpuTime();
+
+    StageTimer(Consumer<String> progress) {
+        this.progress = progress;
+    }
+
+    /** Ends the stage that did {@code description}, and starts the next. */
+    void finishStage(String description) {
+        long endNanos = System.nanoTime();
+        Duration endCpuTime = getCpuTime();
+        Runtime runtime = Runtime.getRuntime();
+        progress.accept("  %s in %.1f s (%.1f s of CPU, %,d MiB of heap in use)"
+                .formatted(
+                        description,
+                        (endNanos - startNanos) / 1e9,
+                        endCpuTime.minus(startCpuTime).toMillis() / 1e3,
+                        (runtime.totalMemory() - runtime.freeMemory()) >> 20));
+        startNanos = endNanos;
+        startCpuTime = endCpuTime;
+    }
+
+    private static Duration getCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.codec.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Encodes steps and activations in the binary format that the oracle reads, which has only what decides a closure.
+ * One thread uses it. Numbers are varints, in zigzag form after the section's header. Strings have a length prefix.
+ *
+ * <pre>
+ * page       | format version | section... |
+ * section    | service | shard index | byte count | record... |     one per shard, in position order
+ * record     | position - the previous one | epoch | step, if the epoch is 0; otherwise it is an activation |
+ * step       | id's time - the previous one | id's low 23 bits | parent id, 0 if none | key | principal | trace id |
+ *            | op... | 0 |
+ * op         1 get: field, version          2 get_all          3, 4 at_least (true, false): field, threshold
+ *            5 set: field, value            6 add: field, delta
+ *            7 apply: field, operation, argument, result       8 send: child id - the step's id
+ * value      0 absent                       1 integer          2 bytes with a length prefix
+ * </pre>
+ */
+public final class HistoryPageWriter {
+    private static final int FORMAT_VERSION = 1;
+    private static final int ID_LOW_BITS = 23;
+
+    private static final int END_OF_STEP = 0;
+    private static final int GET = 1;
+    private static final int GET_ALL = 2;
+    private static final int AT_LEAST_TRUE = 3;
+    private static final int AT_LEAST_FALSE = 4;
+    private static final int SET = 5;
+    private static final int ADD = 6;
+    private static final int APPLY = 7;
+    private static final int SEND = 8;
+
+    private static final int ABSENT = 0;
+    private static final int INTEGER = 1;
+    private static final int BYTES = 2;
+
+    private static final class Section {
+        final ByteWriter out = new ByteWriter();
+        long lastPosition;
+        long lastIdTime;
+    }
+
+    private final boolean includesTraceIds;
+    private final Map<ShardInfo, Section> sections = new LinkedHashMap<>();
+
+    /** Trace ids do not compress. Unless {@code includesTraceIds}, they are empty. */
+    public HistoryPageWriter(boolean includesTraceIds) {
+        this.includesTraceIds = includesTraceIds;
+    }
+
+    /** Adds a step or an activation, and ignores other records. */
+    public void addRecord(ShardInfo shard, long position, StreamRecord record) {
+        if (record instanceof StreamRecord.Step step) {
+            writeStep(startRecord(shard, position, 0), step);
+        } else if (record instanceof StreamRecord.Activation activation) {
+            startRecord(shard, position, activation.epoch());
+        }
+    }
+
+    public byte[] toByteArray() {
+        var page = new ByteWriter();
+        page.writeByte(FORMAT_VERSION);
+        sections.forEach((shard, section) -> {
+            page.writeString(shard.service());
+            page.writeUnsigned(shard.index());
+            page.writeUnsigned(section.out.size());
+            page.writeRaw(section.out.getArray(), 0, section.out.size());
+        });
+        return page.toByteArray();
+    }
+
+    private Section startRecord(ShardInfo shard, long position, int epoch) {
+        Section section = sections.computeIfAbsent(shard, _ -> new Section());
+        section.out.writeSigned(position - section.lastPosition);
+        section.out.writeSigned(epoch);
+        section.lastPosition = position;
+        return section;
+    }
+
+    private void writeStep(Section section, StreamRecord.Step step) {
+        ByteWriter out = section.out;
+        RequestInfo request = step.request();
+        long idTime = request.id() >> ID_LOW_BITS;
+        out.writeSigned(idTime - section.lastIdTime);
+        section.lastIdTime = idTime;
+        out.writeSigned(request.id() & ((1 << ID_LOW_BITS) - 1));
+        out.writeSigned(request.parentId());
+        out.writeString(step.key());
+        out.writeString(request.principal());
+        out.writeString(includesTraceIds ? request.traceId().toString() : "");
+        for (Op op : step.ops()) {
+            writeOp(out, op, request.id());
+        }
+        out.writeByte(END_OF_STEP);
+    }
+
+    private static void writeOp(ByteWriter out, Op op, long requestId) {
+        switch (op) {
+            case Op.Get get -> startOp(out, GET, get).writeSigned(get.version());
+            case Op.GetAll _ -> out.writeByte(GET_ALL);
+            case Op.AtLeast check ->
+                startOp(out, check.result() ? AT_LEAST_TRUE : AT_LEAST_FALSE, check)
+                        .writeSigned(check.threshold());
+            case Op.Put put -> writeValue(startOp(out, SET, put), put.after());
+            case Op.Add add -> startOp(out, ADD, add).writeSigned(add.delta());
+            case Op.Apply apply -> {
+                startOp(out, APPLY, apply).writeString(apply.operation());
+                writeValue(out, apply.argument());
+                writeValue(out, apply.after());
+            }
+            case Op.Send send -> {
+                out.writeByte(SEND);
+                out.writeSigned(send.childId() - requestId);
+            }
+            case Op.Emit _ -> {}
+        }
+    }
+
+    private static ByteWriter startOp(ByteWriter out, int code, Op.FieldOp op) {
+        out.writeByte(code);
+        out.writeString(op.field());
+        return out;
+    }
+
+    private static void writeValue(ByteWriter out, Value value) {
+        switch (value) {
+            case Value.Absent _ -> out.writeByte(ABSENT);
+            case Value.Int(long number) -> {
+                out.writeByte(INTEGER);
+                out.writeSigned(number);
+            }
+            case Value.Bytes(byte[] bytes) -> {
+                out.writeByte(BYTES);
+                out.writeBytes(bytes);
+            }
+        }
+    }
+}
