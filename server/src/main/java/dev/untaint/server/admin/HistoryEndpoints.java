@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Exports the history: as one stream of JSON Lines, or in binary pages that a client can retry and read in parallel. */
+/** Exports the history: as a stream of JSON Lines, or in binary pages that a client can retry one by one. */
 final class HistoryEndpoints {
     /** Offsets count bytes, so this bounds the memory of a page. */
     private static final long MAX_PAGE_OFFSETS = 16 << 20;
