@@ -1,141 +1,118 @@
 package dev.untaint.oracle;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The closure that key-granular tracking would give: a command is a suspect if it is marked, if a suspect sent it, or
  * if it accesses a key after a suspect wrote that key. Only requests with a step before the activation count.
  *
- * <p>Steps are numbered across all shards, so those of one key are consecutive. A suspect's write visits the steps
- * after it, up to the first that was visited before, so the search is linear.
+ * <p>The fixed point is computed in rounds, with the shards in parallel. A round reads, of each key, only the writes
+ * before the first known write of a suspect. Threads only ever store true, and the last round stores nothing, so the
+ * result does not depend on scheduling.
  */
 final class KeyLevelClosure {
     private final int epoch;
-    private final List<ShardHistory> shards;
     private final RequestTable requests;
     private final Members members;
-    private final int[] shardFirstSteps;
-
-    /** A key's first step counts as visited, since it follows no write of that key. So does the end of a shard. */
-    private final BitSet visitedSteps = new BitSet();
 
     /** The requests that have a step before the activation, and that no earlier repair removed. */
-    private final BitSet candidates = new BitSet();
+    private final boolean[] candidates;
 
-    private final BitSet suspectSet = new BitSet();
+    private final boolean[] suspects;
 
-    /** Per request, where its edges start. An edge is a writing step, or the complement of a child request's index. */
-    private final int[] firstEdges;
-
-    private final int[] edges;
-    private final IntArrayList suspects = new IntArrayList();
-
-    @FunctionalInterface
-    private interface EdgeVisitor {
-        void visit(int request, int edge);
-    }
-
-    private KeyLevelClosure(int epoch, List<ShardHistory> shards, RequestTable requests, Members members) {
+    private KeyLevelClosure(int epoch, RequestTable requests, Members members) {
         this.epoch = epoch;
-        this.shards = shards;
         this.requests = requests;
         this.members = members;
-        shardFirstSteps = new int[shards.size() + 1];
-        for (int index = 0; index < shards.size(); index++) {
-            // The unused number after each shard keeps the first steps distinct.
-            shardFirstSteps[index + 1] =
-                    Math.addExact(shardFirstSteps[index], shards.get(index).getStepCount() + 1);
-            indexSteps(shards.get(index), shardFirstSteps[index]);
-        }
-        firstEdges = new int[requests.getIndexLimit() + 1];
-        forEachEdge((request, _) -> firstEdges[request]++);
-        for (int request = 1; request < firstEdges.length; request++) {
-            firstEdges[request] += firstEdges[request - 1];
-        }
-        edges = new int[firstEdges[firstEdges.length - 1]];
-        forEachEdge((request, edge) -> edges[--firstEdges[request]] = edge);
+        candidates = new boolean[requests.getIndexLimit()];
+        suspects = new boolean[candidates.length];
     }
 
-    static int countSuspects(int epoch, List<ShardHistory> shards, RequestTable requests, Members members) {
-        KeyLevelClosure closure = new KeyLevelClosure(epoch, shards, requests, members);
+    static int countSuspects(
+            int epoch, List<ShardHistory> shards, RequestTable requests, Members members, Parallelism parallelism) {
+        KeyLevelClosure closure = new KeyLevelClosure(epoch, requests, members);
+        List<ShardSearch> searches = parallelism.mapElements(shards, shard -> closure.new ShardSearch(shard));
         for (int member = 0; member < members.getCount(); member++) {
             if (members.getRemovalEpoch(member) == epoch && members.isMarked(member)) {
                 closure.addSuspect(member);
             }
         }
-        return closure.expand();
-    }
-
-    private boolean isRelevant(ShardHistory shard, int step) {
-        return shard.getStepEpoch(step) < epoch && members.getRemovalEpoch(shard.getMember(step)) >= epoch;
-    }
-
-    private void indexSteps(ShardHistory shard, int firstStep) {
-        for (int key = 0; key <= shard.getKeyCount(); key++) {
-            visitedSteps.set(firstStep + shard.getFirstStep(key));
+        boolean hasGrown = true;
+        while (hasGrown) {
+            hasGrown = parallelism.mapElements(searches, ShardSearch::runRound).contains(true);
         }
-        for (int step = 0; step < shard.getStepCount(); step++) {
-            if (isRelevant(shard, step)) {
-                candidates.set(shard.getRequest(step));
-            }
-        }
+        return (int) IntStream.range(0, closure.suspects.length)
+                .filter(request -> closure.suspects[request])
+                .count();
     }
 
-    private void forEachEdge(EdgeVisitor visitor) {
-        for (int index = 0; index < shards.size(); index++) {
-            ShardHistory shard = shards.get(index);
-            int lastWritingStep = -1;
-            for (int op = 0; op < shard.getOpCount(); op++) {
-                if (shard.getKind(op).isWrite() && shard.getStep(op) != lastWritingStep) {
-                    lastWritingStep = shard.getStep(op);
-                    if (isRelevant(shard, lastWritingStep)) {
-                        visitor.visit(shard.getRequest(lastWritingStep), shardFirstSteps[index] + lastWritingStep);
+    /** Returns whether the request became a suspect. */
+    private boolean addSuspect(int request) {
+        if (suspects[request] || !candidates[request]) {
+            return false;
+        }
+        suspects[request] = true;
+        return true;
+    }
+
+    private final class ShardSearch {
+        private final ShardHistory shard;
+        private final BitSet relevantSteps = new BitSet();
+        private final BitSet writingSteps = new BitSet();
+
+        /** Per key, the first known write of a suspect, or else the end of the key's steps. */
+        private final int[] firstSuspectWrites;
+
+        private final int[] childRequests;
+
+        ShardSearch(ShardHistory shard) {
+            this.shard = shard;
+            for (int step = 0; step < shard.getStepCount(); step++) {
+                if (shard.getStepEpoch(step) < epoch && members.getRemovalEpoch(shard.getMember(step)) >= epoch) {
+                    relevantSteps.set(step);
+                    if (!candidates[shard.getRequest(step)]) {
+                        candidates[shard.getRequest(step)] = true;
                     }
                 }
             }
-            for (int send = 0; send < shard.getSendCount(); send++) {
-                int child = requests.find(shard.getChildId(send));
-                if (child != RequestTable.NONE) {
-                    visitor.visit(shard.getSenderRequest(send), ~child);
+            for (int op = 0; op < shard.getOpCount(); op++) {
+                if (shard.getKind(op).isWrite()) {
+                    writingSteps.set(shard.getStep(op));
                 }
             }
+            writingSteps.and(relevantSteps);
+            writingSteps.set(shard.getStepCount()); // Ends every search for the next write.
+            firstSuspectWrites = new int[shard.getKeyCount()];
+            Arrays.setAll(firstSuspectWrites, key -> shard.getFirstStep(key + 1));
+            childRequests = new int[shard.getSendCount()];
+            Arrays.setAll(childRequests, send -> requests.find(shard.getChildId(send)));
         }
-    }
 
-    private void addSuspect(int request) {
-        if (!suspectSet.get(request) && candidates.get(request)) {
-            suspectSet.set(request);
-            suspects.add(request);
-        }
-    }
-
-    private int expand() {
-        for (int index = 0; index < suspects.size(); index++) {
-            int request = suspects.getInt(index);
-            for (int edge = firstEdges[request]; edge < firstEdges[request + 1]; edge++) {
-                if (edges[edge] < 0) {
-                    addSuspect(~edges[edge]);
-                } else if (!visitedSteps.get(edges[edge] + 1)) {
-                    addAccessors(edges[edge] + 1);
+        /** Returns whether it found a new suspect. */
+        boolean runRound() {
+            boolean hasGrown = false;
+            int write = -1;
+            for (int key = 0; key < firstSuspectWrites.length; key++) {
+                if (write < shard.getFirstStep(key)) {
+                    write = writingSteps.nextSetBit(shard.getFirstStep(key));
+                }
+                while (write < firstSuspectWrites[key] && !suspects[shard.getRequest(write)]) {
+                    write = writingSteps.nextSetBit(write + 1);
+                }
+                for (int step = write + 1; step < firstSuspectWrites[key]; step++) {
+                    hasGrown |= relevantSteps.get(step) && addSuspect(shard.getRequest(step));
+                }
+                firstSuspectWrites[key] = Math.min(firstSuspectWrites[key], write);
+            }
+            for (int send = 0; send < childRequests.length; send++) {
+                if (childRequests[send] != RequestTable.NONE && suspects[shard.getSenderRequest(send)]) {
+                    hasGrown |= addSuspect(childRequests[send]);
                 }
             }
-        }
-        return suspects.size();
-    }
-
-    /** {@code fromStep} is not visited, so it is not the first step of a shard. */
-    private void addAccessors(int fromStep) {
-        int index = -Arrays.binarySearch(shardFirstSteps, fromStep) - 2;
-        ShardHistory shard = shards.get(index);
-        int toStep = visitedSteps.nextSetBit(fromStep);
-        visitedSteps.set(fromStep, toStep);
-        for (int step = fromStep - shardFirstSteps[index]; step < toStep - shardFirstSteps[index]; step++) {
-            if (isRelevant(shard, step)) {
-                addSuspect(shard.getRequest(step));
-            }
+            return hasGrown;
         }
     }
 }

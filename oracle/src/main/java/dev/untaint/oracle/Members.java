@@ -1,11 +1,11 @@
 package dev.untaint.oracle;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Numbers the members of all repairs densely, in epoch order, and checks rules 1 and 2 as steps arrive.
+ * Numbers the members of all repairs densely, by epoch and then by id, and checks rules 1 and 2 as steps arrive.
  *
  * <p>{@link #checkStep} may run on several threads: they only store the same value into an array element, and the
  * elements are read after those threads have finished.
@@ -17,11 +17,10 @@ final class Members {
 
     private final List<Repair> repairs;
     private final Violations violations;
-    private final Long2IntOpenHashMap indexes;
-    private final long[] requestIds;
+    private final List<SortedIds> idsByRepair = new ArrayList<>();
 
-    /** Element i is the number of members that repairs 1 to i + 1 have. */
-    private final int[] epochEndIndexes;
+    /** Element i is the number of members that the first i repairs have. */
+    private final int[] firstMembers;
 
     private final int[] senders;
     private final boolean[] reportedMarked;
@@ -33,10 +32,7 @@ final class Members {
         this.violations = violations;
         int capacity =
                 repairs.stream().mapToInt(repair -> repair.members().length).sum();
-        indexes = new Long2IntOpenHashMap(capacity);
-        indexes.defaultReturnValue(NONE);
-        requestIds = new long[capacity];
-        epochEndIndexes = new int[repairs.size()];
+        firstMembers = new int[repairs.size() + 1];
         senders = new int[capacity];
         Arrays.fill(senders, NONE);
         reportedMarked = new boolean[capacity];
@@ -48,15 +44,18 @@ final class Members {
     }
 
     private void addRepair(int epoch, Repair repair) {
-        for (long requestId : repair.members()) {
-            int member = indexes.size();
-            if (indexes.putIfAbsent(requestId, member) == NONE) {
-                requestIds[member] = requestId;
+        long[] ids = repair.members().clone();
+        Arrays.sort(ids);
+        int count = 0;
+        for (long requestId : ids) {
+            if ((count == 0 || ids[count - 1] != requestId) && find(requestId) == NONE) {
+                ids[count++] = requestId;
             } else {
                 report(Check.JUSTIFIED, epoch, "lists", requestId, "which is already listed");
             }
         }
-        epochEndIndexes[epoch - 1] = getCount();
+        idsByRepair.add(new SortedIds(Arrays.copyOf(ids, count)));
+        firstMembers[epoch] = firstMembers[epoch - 1] + count;
         for (long requestId : repair.marked()) {
             int member = find(requestId);
             if (getRemovalEpoch(member) == epoch) {
@@ -68,7 +67,7 @@ final class Members {
     }
 
     int getCount() {
-        return indexes.size();
+        return firstMembers[repairs.size()];
     }
 
     int getRepairCount() {
@@ -77,11 +76,18 @@ final class Members {
 
     /** Returns the member index of a request, or {@link #NONE}. */
     int find(long requestId) {
-        return indexes.get(requestId);
+        for (int index = 0; index < idsByRepair.size(); index++) {
+            int rank = idsByRepair.get(index).findRank(requestId);
+            if (rank >= 0) {
+                return firstMembers[index] + rank;
+            }
+        }
+        return NONE;
     }
 
     long getRequestId(int member) {
-        return requestIds[member];
+        int index = getRemovalEpoch(member) - 1;
+        return idsByRepair.get(index).get(member - firstMembers[index]);
     }
 
     /** Returns the epoch of the repair that removed {@code member}, or {@link #NEVER} for {@link #NONE}. */
@@ -90,7 +96,7 @@ final class Members {
             return NEVER;
         }
         int epoch = 1;
-        while (member >= epochEndIndexes[epoch - 1]) {
+        while (member >= firstMembers[epoch]) {
             epoch++;
         }
         return epoch;
@@ -106,7 +112,7 @@ final class Members {
         return hasStep[member]
                 ? matched[member]
                 : reportedMarked[member]
-                        && repairs.get(getRemovalEpoch(member) - 1).selector().matchesId(requestIds[member]);
+                        && repairs.get(getRemovalEpoch(member) - 1).selector().matchesId(getRequestId(member));
     }
 
     /** Returns the member index of the step's request, or {@link #NONE}. */
@@ -150,7 +156,7 @@ final class Members {
         if (getRemovalEpoch(child) == epoch) {
             senders[child] = sender;
         } else if (getRemovalEpoch(child) > epoch) {
-            String reason = "which member " + RequestIds.format(requestIds[sender]) + " sent";
+            String reason = "which member " + RequestIds.format(getRequestId(sender)) + " sent";
             report(Check.CLOSED_UNDER_SEND, epoch, "omits", childId, reason);
         }
     }
@@ -160,7 +166,7 @@ final class Members {
         for (int member = 0; member < getCount(); member++) {
             if (reportedMarked[member] && !isMarked(member)) {
                 String reason = "which its selector does not match";
-                report(Check.MARKED, getRemovalEpoch(member), "marks", requestIds[member], reason);
+                report(Check.MARKED, getRemovalEpoch(member), "marks", getRequestId(member), reason);
             }
         }
     }

@@ -172,7 +172,7 @@ public final class Verification {
 
     /** Returns the size of the closure that key-granular tracking would give for the repair of {@code epoch}. */
     public int countKeyLevelSuspects(int epoch) {
-        return KeyLevelClosure.countSuspects(epoch, shards, requests, members);
+        return KeyLevelClosure.countSuspects(epoch, shards, requests, members, parallelism);
     }
 
     /** Reports the changes that were not passed to {@link #checkChange}, and returns the verdict. Call it once. */
