@@ -1,5 +1,9 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
@@ -30,20 +34,21 @@ final class EventBlock {
 
     static final int NO_SHARD = -1;
 
-    private record Application(FeedItem.OperationCall call, Value after) {}
-
     private static final Kind[] KINDS = Kind.values();
-    private static final Object[] NO_PAYLOADS = {};
+    private static final Codec<Value> VALUE_CODEC = Codecs.get(Value.class);
+    private static final Codec<FeedItem.OperationCall> CALL_CODEC = Codecs.get(FeedItem.OperationCall.class);
     private static final int OFFSET = 0;
     private static final int REQUEST_ID = 1;
-    /** A threshold, a delta, the integer of a put, or the epoch of a compensation. */
+    /** A threshold, a delta, the integer of a put, or the position of a payload. */
     private static final int OPERAND = 2;
-    /** The removal epoch, shifted left, and the kind. */
+    /** The removal epoch, shifted left, {@link #HAS_PAYLOAD} and the kind. */
     private static final int HEADER = 3;
 
     private static final int STRIDE = 4;
+    private static final int HAS_PAYLOAD = 0x80;
     private static final int MIN_EAGER_SUMMARY_EVENTS = 128;
-    private static final int OVERHEAD_BYTES = 320;
+    private static final int MAX_PAYLOAD_BYTES = 1 << 20;
+    private static final int OVERHEAD_BYTES = 128;
     private static final int PAYLOAD_OVERHEAD_BYTES = 64;
 
     final long fromOffset;
@@ -59,12 +64,14 @@ final class EventBlock {
 
     private @Nullable BlockSummary summary;
     private long[] events;
-    /** Values other than integers, and operations. A counter has none, so its events are no objects. */
-    private @Nullable Object[] payloads = NO_PAYLOADS;
+    /**
+     * For each write but an add or a put of an integer: the value after it, then an operation's call or a
+     * compensation's epoch. They are encoded, because the collector would copy millions of small objects.
+     */
+    private @Nullable ByteWriter payloads;
 
     private @Nullable Value firstBefore;
     private int size;
-    private long payloadBytes;
 
     EventBlock(long fromOffset, int capacity) {
         this.fromOffset = fromOffset;
@@ -89,7 +96,7 @@ final class EventBlock {
     }
 
     Kind getKind(int index) {
-        return KINDS[(int) events[index * STRIDE + HEADER] & 0xFF];
+        return KINDS[(int) events[index * STRIDE + HEADER] & (HAS_PAYLOAD - 1)];
     }
 
     int getRemovalEpoch(int index) {
@@ -101,7 +108,7 @@ final class EventBlock {
     }
 
     FeedItem.OperationCall getOperationCall(int index) {
-        return getApplication(index).call();
+        return CALL_CODEC.read(readAfterValue(index));
     }
 
     /** Returns the index after the last event of the step that has the event at {@code index}. */
@@ -136,7 +143,16 @@ final class EventBlock {
     }
 
     long getAllocatedBytes() {
-        return OVERHEAD_BYTES + (long) events.length * Long.BYTES + payloadBytes;
+        // The block keeps the value before its first write, and the states at its ends have about two more.
+        return OVERHEAD_BYTES
+                + (long) events.length * Long.BYTES
+                + (payloads == null ? 0 : payloads.getArray().length)
+                + (firstBefore == null ? 0 : 3L * getValueBytes(firstBefore));
+    }
+
+    /** Returns whether the payloads are so large that the block should take no further record. */
+    boolean isOversized() {
+        return payloads != null && payloads.size() >= MAX_PAYLOAD_BYTES;
     }
 
     void invalidate() {
@@ -153,7 +169,8 @@ final class EventBlock {
     /** Marks the step whose first event is at {@code start} as a member's. */
     void removeStep(int start) {
         for (int index = findStepEnd(start) - 1; index >= start; index--) {
-            setHeader(index, getKind(index), FoldState.CURRENT_EPOCH);
+            int kindBits = (int) events[index * STRIDE + HEADER] & 0xFF;
+            setHeader(index, kindBits, FoldState.CURRENT_EPOCH);
         }
         invalidate();
     }
@@ -172,24 +189,19 @@ final class EventBlock {
             case Op.Put put
             when put.after() instanceof Value.Int number ->
                 addEvent(offset, requestId, removalEpoch, Kind.PUT, number.value());
-            case Op.Put put -> {
-                addEvent(offset, requestId, removalEpoch, Kind.PUT, 0);
-                setLastPayload(put.after(), getValueBytes(put.after()));
-            }
-            case Op.Apply apply -> {
-                addEvent(offset, requestId, removalEpoch, Kind.APPLY, 0);
-                setLastPayload(
-                        new Application(new FeedItem.OperationCall(apply.operation(), apply.argument()), apply.after()),
-                        PAYLOAD_OVERHEAD_BYTES + getValueBytes(apply.argument()) + getValueBytes(apply.after()));
-            }
+            case Op.Put put -> addPayloadEvent(offset, requestId, removalEpoch, Kind.PUT, put.after());
+            case Op.Apply apply ->
+                CALL_CODEC.write(
+                        addPayloadEvent(offset, requestId, removalEpoch, Kind.APPLY, apply.after()),
+                        new FeedItem.OperationCall(apply.operation(), apply.argument()));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
 
     void addCompensation(long offset, int epoch, Op.Write change) {
         firstBefore = firstBefore == null ? change.before() : firstBefore;
-        addEvent(offset, Ids.NONE, FoldState.SURVIVES, Kind.COMPENSATION, epoch);
-        setLastPayload(change.after(), getValueBytes(change.after()));
+        addPayloadEvent(offset, Ids.NONE, FoldState.SURVIVES, Kind.COMPENSATION, change.after())
+                .writeUnsigned(epoch);
     }
 
     /** Returns whether the step from {@code start} to {@code end} observes a difference if it survives. */
@@ -229,17 +241,13 @@ final class EventBlock {
         if (removalEpoch == FoldState.SURVIVES) {
             switch (kind) {
                 case ADD -> state.add(getOperand(index));
-                case APPLY ->
-                    state.applyOperation(getOffset(index), getApplication(index).after());
-                case COMPENSATION -> state.compensate((int) getOperand(index), getValue(index));
+                case APPLY -> state.applyOperation(getOffset(index), getValue(index));
+                case COMPENSATION ->
+                    state.compensate((int) readAfterValue(index).readUnsigned(), getValue(index));
                 default -> state.put(getValue(index));
             }
         } else if (kind == Kind.APPLY) {
-            state.skipOperation(
-                    getOffset(index),
-                    getRequestId(index),
-                    removalEpoch,
-                    getApplication(index).after());
+            state.skipOperation(getOffset(index), getRequestId(index), removalEpoch, getValue(index));
         } else if (kind == Kind.ADD) {
             state.skipAdd(getRequestId(index), removalEpoch, getOperand(index));
         } else {
@@ -247,14 +255,34 @@ final class EventBlock {
         }
     }
 
+    /** Returns the value after a write other than an add. */
     private Value getValue(int index) {
-        return index < payloads.length && payloads[index] instanceof Value value
-                ? value
-                : new Value.Int(getOperand(index));
+        return (events[index * STRIDE + HEADER] & HAS_PAYLOAD) == 0
+                ? new Value.Int(getOperand(index))
+                : VALUE_CODEC.read(readPayload(index));
     }
 
-    private Application getApplication(int index) {
-        return (Application) Objects.requireNonNull(payloads[index]);
+    private ByteReader readPayload(int index) {
+        ByteWriter writer = Objects.requireNonNull(payloads);
+        int position = (int) getOperand(index);
+        return new ByteReader(writer.getArray(), position, writer.size() - position);
+    }
+
+    private ByteReader readAfterValue(int index) {
+        ByteReader reader = readPayload(index);
+        VALUE_CODEC.read(reader);
+        return reader;
+    }
+
+    /** Returns the writer for the rest of the payload. */
+    private ByteWriter addPayloadEvent(long offset, long requestId, int removalEpoch, Kind kind, Value after) {
+        if (payloads == null) {
+            payloads = new ByteWriter(PAYLOAD_OVERHEAD_BYTES);
+        }
+        addEvent(offset, requestId, removalEpoch, kind, payloads.size());
+        events[(size - 1) * STRIDE + HEADER] |= HAS_PAYLOAD;
+        VALUE_CODEC.write(payloads, after);
+        return payloads;
     }
 
     private void addEvent(long offset, long requestId, int removalEpoch, Kind kind, long operand) {
@@ -264,19 +292,11 @@ final class EventBlock {
         events[size * STRIDE + OFFSET] = offset;
         events[size * STRIDE + REQUEST_ID] = requestId;
         events[size * STRIDE + OPERAND] = operand;
-        setHeader(size++, kind, removalEpoch);
+        setHeader(size++, kind.ordinal(), removalEpoch);
     }
 
-    private void setHeader(int index, Kind kind, int removalEpoch) {
-        events[index * STRIDE + HEADER] = (long) removalEpoch << Byte.SIZE | kind.ordinal();
-    }
-
-    private void setLastPayload(Object payload, int byteCount) {
-        if (payloads.length < size) {
-            payloads = Arrays.copyOf(payloads, events.length / STRIDE);
-        }
-        payloads[size - 1] = payload;
-        payloadBytes += byteCount;
+    private void setHeader(int index, int kindBits, int removalEpoch) {
+        events[index * STRIDE + HEADER] = (long) removalEpoch << Byte.SIZE | kindBits;
     }
 
     static int getValueBytes(Value value) {

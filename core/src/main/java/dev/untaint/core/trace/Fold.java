@@ -22,6 +22,9 @@ final class Fold {
     /** One unit of work is a lookup or a record read, or this many events or blocks in memory. */
     private static final int EVENTS_PER_UNIT = 16;
 
+    /** Loading this much counts as a unit too, which bounds the memory that a phase adds. */
+    private static final int BYTES_PER_UNIT = 512;
+
     final Candidates candidates = new Candidates();
     final EventLoader loader;
     final KeyScans keyScans;
@@ -98,14 +101,17 @@ final class Fold {
             }
             long gapEndOffset = timeline.getGapEndOffset(context.endOffset);
             if (offset < gapEndOffset) {
-                needsParallelLoad = pageCount > 0 && timeline.getRecordCount() >= PARALLEL_LOAD_RECORDS;
+                needsParallelLoad = pageCount > 0
+                        && timeline.getRecordCount() >= PARALLEL_LOAD_RECORDS
+                        && timeline.getAllocatedBytes() < timeline.getRecordCount() * BYTES_PER_UNIT;
                 if (needsParallelLoad || (pageCount > 0 && !hasBudget())) {
                     return offset;
                 }
                 int pageRecords = Math.clamp(timeline.getRecordCount() * 3, MIN_PAGE_RECORDS, MAX_PAGE_RECORDS);
+                long previousBytes = timeline.getAllocatedBytes();
                 timeline.load(
                         loader, offsets, loader.findOffsets(timeline.name, offset, gapEndOffset, pageRecords, offsets));
-                addWork(offsets.size() + 1);
+                addWork(offsets.size() + 1 + (timeline.getAllocatedBytes() - previousBytes) / BYTES_PER_UNIT);
                 pageCount++;
                 continue;
             }

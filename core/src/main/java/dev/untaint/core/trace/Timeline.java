@@ -71,12 +71,15 @@ final class Timeline {
         return allocatedBytes;
     }
 
-    /** Loads the records at {@code offsets}, which are all those from the resume offset to {@code toOffset}. */
+    /**
+     * Loads the records at {@code offsets}, which are all those from the resume offset to {@code toOffset}. It stops
+     * after a block with large values, so that a phase stays within the memory budget.
+     */
     void load(EventLoader loader, LongArrayList offsets, long toOffset) {
         int blockEvents = Math.clamp(recordCount / MIN_BLOCK_EVENTS, MIN_BLOCK_EVENTS, MAX_BLOCK_EVENTS);
         int blockIndex = resumeIndex;
         EventBlock block;
-        if (resumeIndex > 0 && (offsets.isEmpty() || blocks.get(resumeIndex - 1).size() < blockEvents)) {
+        if (resumeIndex > 0 && (offsets.isEmpty() || hasRoom(blocks.get(resumeIndex - 1), blockEvents))) {
             block = blocks.get(--resumeIndex);
             allocatedBytes -= block.getAllocatedBytes();
             block.invalidate();
@@ -87,6 +90,11 @@ final class Timeline {
         for (int index = 0; index < offsets.size(); index++) {
             loader.reader.prefetchFrom(offsets, index);
             long offset = offsets.getLong(index);
+            if (block.isOversized()) {
+                closeBlock(block, offset);
+                recordCount += index;
+                return;
+            }
             if (block.size() >= blockEvents) {
                 closeBlock(block, offset);
                 block = new EventBlock(offset, Math.min(offsets.size() - index, blockEvents));
@@ -145,6 +153,10 @@ final class Timeline {
             }
         }
         return getResumeOffset();
+    }
+
+    private static boolean hasRoom(EventBlock block, int blockEvents) {
+        return block.size() < blockEvents && !block.isOversized();
     }
 
     private void closeBlock(EventBlock block, long toOffset) {
