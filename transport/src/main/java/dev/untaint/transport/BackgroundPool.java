@@ -12,14 +12,23 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs slow work on threads that start on demand and end when idle. Its callers bound the queue. Thread-safe. */
+/**
+ * Runs slow work on threads that start on demand and end when idle. Its callers bound the queue. While the machine is
+ * short of CPU, parallel phases use fewer threads, down to an eighth of its cores. Thread-safe.
+ */
 public final class BackgroundPool implements Background, AutoCloseable {
+    /** Live traffic then keeps most of a saturated machine. 1 disables pacing: see journal/repair-pacing.md. */
+    private static final int CORES_PER_PACED_THREAD = Integer.getInteger("untaint.tracer.coresPerPacedThread", 8);
+
     private final Executor owner;
+    private final ThreadLimit threadLimit;
     private final ForkJoinPool pool;
 
     /** Creates a pool whose callbacks run on {@code owner}. */
     public BackgroundPool(Executor owner, int parallelism) {
         this.owner = owner;
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        this.threadLimit = new ThreadLimit(Math.clamp(coreCount / CORES_PER_PACED_THREAD, 1, parallelism), parallelism);
         this.pool = new ForkJoinPool(parallelism, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
     }
 
@@ -39,6 +48,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {
+            ThreadTimes start = ThreadTimes.read();
             for (int index = nextIndex.getAndIncrement(); index < count; index = nextIndex.getAndIncrement()) {
                 try {
                     task.accept(index);
@@ -47,9 +57,11 @@ public final class BackgroundPool implements Background, AutoCloseable {
                     nextIndex.set(count);
                 }
             }
+            ThreadTimes end = ThreadTimes.read();
+            threadLimit.record(end.runNanos() - start.runNanos(), end.waitNanos() - start.waitNanos());
         };
         ForkJoinTask.invokeAll(Stream.generate(() -> ForkJoinTask.adapt(worker))
-                .limit(Math.clamp(count, 1, getParallelism()))
+                .limit(Math.clamp(count, 1, threadLimit.getCount()))
                 .toList());
         RuntimeException firstFailure = failure.get();
         if (firstFailure != null) {
