@@ -9,6 +9,7 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.trace.TraceJob;
+import dev.untaint.core.trace.WarmUpTrace;
 import dev.untaint.history.SegmentHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The system properties {@code untouched} and {@code dirty} add that many commands after each settlement: on fields
  * that the repair never touches, and on dirty fields. The property {@code profile}, such as {@code full}, selects a
- * {@link TamberloHistory} instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored.
+ * {@link TamberloHistory} instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored. With {@code warmUp=true},
+ * a {@link WarmUpTrace} of the first group precedes the runs.
  */
 public final class TracerBenchmark {
     private static final int FIRST_THREAD_ARGUMENT = 4;
@@ -85,6 +87,9 @@ public final class TracerBenchmark {
                         Objects.requireNonNullElse(PROFILE_NAME, UNTOUCHED_COUNT + "-" + DIRTY_COUNT))));
         List<SegmentHistory> histories = benchmark.openHistories(directory);
         try {
+            if (Boolean.getBoolean("warmUp")) {
+                benchmark.measureWarmUp(histories.getFirst());
+            }
             for (int index = FIRST_THREAD_ARGUMENT; index < arguments.length; index++) {
                 benchmark.measureRun(histories, Integer.parseInt(arguments[index]));
             }
@@ -147,6 +152,21 @@ public final class TracerBenchmark {
         } while (getCpuTime().minus(before).compareTo(IDLE_CHECK_INTERVAL.dividedBy(10)) > 0);
     }
 
+    private void measureWarmUp(History history) {
+        Duration startCpu = getCpuTime();
+        WarmUpTrace trace = new WarmUpTrace(history, topology, List.of(), Long.MAX_VALUE);
+        int callCount = 1;
+        while (trace.advance()) {
+            callCount++;
+        }
+        waitUntilIdle();
+        System.out.printf(
+                Locale.ROOT,
+                "warm_up_calls=%d cpu_seconds=%.1f%n",
+                callCount,
+                getCpuTime().minus(startCpu).toMillis() / 1e3);
+    }
+
     private void measureRun(List<SegmentHistory> histories, int threadCount) {
         Selector selector = new Selector(
                 profile == null ? SyntheticHistory.ATTACKER : Workload.ATTACKER, 0, Long.MAX_VALUE, null, null);
@@ -161,9 +181,11 @@ public final class TracerBenchmark {
         setEndOffsets.accept(0);
         Duration startCpu = getCpuTime();
         long startGcMillis = getGcMillis();
+        long startJitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
         double seconds = measureMillis(() -> round.run(groups, List.of())) / 1e3;
         double cpuSeconds = getCpuTime().minus(startCpu).toMillis() / 1e3;
         long gcMillis = getGcMillis() - startGcMillis;
+        long jitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - startJitMillis;
         Histogram callMicros = new Histogram(2);
         groups.forEach(group -> callMicros.add(group.callMicros));
         double[] tailMillis = measureSortedMillis(TAIL_ROUND_COUNT, index -> {
@@ -179,13 +201,15 @@ public final class TracerBenchmark {
         TraceCounts counts = groups.stream().map(group -> group.counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
         System.out.printf(
                 Locale.ROOT,
-                "threads=%d seconds=%.2f cpu_seconds=%.1f gc_millis=%d call_p50_millis=%.1f call_p99_millis=%.1f"
+                "threads=%d seconds=%.2f cpu_seconds=%.1f gc_millis=%d jit_millis=%d"
+                        + " call_p50_millis=%.1f call_p99_millis=%.1f"
                         + " tail_round_millis=%.2f late_member_millis=%.2f"
                         + " late_member_max_millis=%.1f max_tracer_mib=%d members=%d fields=%d%n",
                 threadCount,
                 seconds,
                 cpuSeconds,
                 gcMillis,
+                jitMillis,
                 callMicros.getValueAtPercentile(50) / 1e3,
                 callMicros.getValueAtPercentile(99) / 1e3,
                 tailMillis[TAIL_ROUND_COUNT / 2],

@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.micro;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
@@ -66,7 +67,7 @@ final class TracerGroup implements AutoCloseable {
         this.groups = groups;
         this.round = round;
         pool = new BackgroundPool(Runnable::run, threadCount);
-        tracer = new Tracer(job, history, topology, pool, Long.MAX_VALUE);
+        tracer = new Tracer(job, history, topology, pool, new MemoryBudget(Long.MAX_VALUE).createReservation());
         shardIds = topology.getShards().stream()
                 .filter(shard -> shard.group() == group)
                 .map(ShardInfo::id)

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  *
  * @param retentionMillis how long history is kept
  * @param maxClosureSize larger closures are refused
- * @param maxTracerBytes a closure that needs more memory is refused
+ * @param tracerBudget a closure that needs more memory is refused
  */
 public record LogNodeContext(
         int nodeId,
@@ -17,11 +17,10 @@ public record LogNodeContext(
         ClusterClock clusterClock,
         long retentionMillis,
         long maxClosureSize,
-        long maxTracerBytes) {
+        MemoryBudget tracerBudget) {
 
     public LogNodeContext withEnvironment(Environment other) {
-        return new LogNodeContext(
-                nodeId, topology, other, clusterClock, retentionMillis, maxClosureSize, maxTracerBytes);
+        return new LogNodeContext(nodeId, topology, other, clusterClock, retentionMillis, maxClosureSize, tracerBudget);
     }
 
     public int getGroup() {

@@ -76,6 +76,7 @@ final class GroupLeader {
 
     void stop() {
         term.loop.stop();
+        term.releaseTracers(_ -> true);
         barriers.forEach(callback -> callback.accept(false));
         barriers.clear();
     }

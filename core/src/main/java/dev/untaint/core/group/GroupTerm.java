@@ -6,7 +6,10 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.history.CorruptHistoryException;
 import dev.untaint.core.log.ReplicatedLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What the parts of a group's leader share during one term. It runs on the owner thread. */
@@ -16,6 +19,9 @@ final class GroupTerm {
     final ReplicatedLog log;
     final long number;
     final ReconcileLoop loop;
+
+    /** The drivers that have a reservation of the memory budget. */
+    final List<TracerDriver> tracerDrivers = new ArrayList<>();
 
     /** One entry for each unapplied proposal. The log applies them in order. */
     private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
@@ -38,6 +44,11 @@ final class GroupTerm {
 
     void onApplied() {
         continuations.remove().run();
+    }
+
+    void releaseTracers(Predicate<TracerDriver> isDropped) {
+        tracerDrivers.stream().filter(isDropped).forEach(TracerDriver::releaseMemory);
+        tracerDrivers.removeIf(isDropped);
     }
 
     Stamp createStamp() {

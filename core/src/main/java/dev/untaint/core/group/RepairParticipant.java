@@ -22,6 +22,7 @@ final class RepairParticipant {
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
+    private final TracerWarmUp warmUp;
     private final RecentMembersCache recentMembers;
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
     private GroupDirective directive = new GroupDirective(
@@ -42,6 +43,7 @@ final class RepairParticipant {
         this.term = term;
         this.sessions = sessions;
         this.expiry = new HistoryExpiry(term);
+        this.warmUp = new TracerWarmUp(term);
         this.recentMembers = new RecentMembersCache(term);
     }
 
@@ -100,6 +102,9 @@ final class RepairParticipant {
         active = staging != null || fixed != null || (commit != null && !commit.done());
 
         selectFeedDriver(fixed, staging);
+        term.releaseTracers(
+                driver -> driver != feedDriver && runs.values().stream().noneMatch(run -> run.getDriver() == driver));
+        warmUp.reconcile(isIdle());
         int feedEpoch = feedDriver == null ? 0 : feedDriver.getEpoch();
         for (ShardSession session : sessions) {
             session.updateFeed(

@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one tracer on background threads, one bounded call at a time, and moves its output into the shards' feeds. All
@@ -26,9 +28,12 @@ final class TracerDriver {
             List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "");
 
     private final GroupTerm term;
-    private final Tracer tracer;
+    private final MemoryBudget.Reservation memory;
     private final int epoch;
     private final Consumer<TraceOutput> onOutput;
+    /** Null after a refusal, which frees its memory. */
+    private @Nullable Tracer tracer;
+
     private List<MemberBatch> pendingMembers = new ArrayList<>();
     private TraceOutput output = NO_OUTPUT;
     private String failure = "";
@@ -41,12 +46,14 @@ final class TracerDriver {
         this.term = term;
         this.epoch = job.epoch();
         this.onOutput = onOutput;
+        memory = term.node.tracerBudget().createReservation();
+        term.tracerDrivers.add(this);
         tracer = new Tracer(
                 job,
                 term.state.getHistory(),
                 term.state.getLayout().getTopology(),
                 term.node.environment().background(),
-                term.node.maxTracerBytes());
+                memory);
     }
 
     /** Creates a tracer that computes the compensations of {@code closure} again. */
@@ -62,6 +69,11 @@ final class TracerDriver {
         closure.batches().forEach(driver::addMembers);
         driver.setEndOffset(closure.endOffset());
         return driver;
+    }
+
+    /** Returns the memory to the budget. The caller drops this driver. */
+    void releaseMemory() {
+        memory.close();
     }
 
     int getEpoch() {
@@ -104,7 +116,8 @@ final class TracerDriver {
      * @param closureFinal the repair is prepared or committed, so only incomplete feeds need the tracer
      */
     void advance(Collection<ShardSession> sessions, boolean closureFinal) {
-        if (running || !getRefusal().isEmpty()) {
+        Tracer activeTracer = tracer;
+        if (running || activeTracer == null) {
             return;
         }
         boolean tracing = !isIdle();
@@ -132,7 +145,7 @@ final class TracerDriver {
         TraceInput input = new TraceInput(endOffset, repairEndOffset, pendingMembers, restarted, ready);
         pendingMembers = new ArrayList<>();
         running = true;
-        term.submitRead(() -> tracer.advance(input), result -> onResult(input, result, feeds), error -> {
+        term.submitRead(() -> activeTracer.advance(input), result -> onResult(input, result, feeds), error -> {
             failure = "the tracer of log group " + term.node.getGroup() + " failed: " + error;
             term.loop.requestRun();
             throw error;
@@ -144,6 +157,7 @@ final class TracerDriver {
         callCount++;
         tracedOffset = input.endOffset();
         output = result;
+        tracer = result.refusal().isEmpty() ? tracer : null;
         result.chunks()
                 .forEach(chunk ->
                         Objects.requireNonNull(feeds.get(chunk.shardId())).addChunk(chunk.items()));

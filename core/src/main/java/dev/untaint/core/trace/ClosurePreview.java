@@ -1,5 +1,6 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
@@ -45,9 +46,18 @@ public final class ClosurePreview {
     private final HistoryReader reader;
     private final RequestSet markedIds = new RequestSet();
 
-    /** {@code earlierClosures} are the committed repairs before {@code closure}, in epoch order. */
-    public ClosurePreview(History history, Topology topology, Closure closure, List<Closure> earlierClosures) {
-        tracer = Tracer.rebuild(history, topology, closure, earlierClosures);
+    /**
+     * {@code earlierClosures} are the committed repairs before {@code closure}, in epoch order.
+     *
+     * @throws MemoryBudgetException if the budget of {@code memory} has no room for the preview
+     */
+    public ClosurePreview(
+            History history,
+            Topology topology,
+            Closure closure,
+            List<Closure> earlierClosures,
+            MemoryBudget.Reservation memory) {
+        tracer = Tracer.rebuild(history, topology, closure, earlierClosures, memory);
         context = tracer.context;
         replay = new FieldReplay(context);
         reader = history.createReader();

@@ -1,5 +1,6 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.history.History;
@@ -66,14 +67,20 @@ public final class ExposedQueries {
      *
      * @param earlierClosures the repairs before it, in epoch order
      * @return false if the result may be incomplete, because shards dropped reads or a part of the history has expired
+     * @throws MemoryBudgetException if the budget of {@code memory} has no room for the search
      */
     public static boolean find(
-            History history, Topology topology, Closure closure, List<Closure> earlierClosures, Visitor visitor) {
+            History history,
+            Topology topology,
+            Closure closure,
+            List<Closure> earlierClosures,
+            MemoryBudget.Reservation memory,
+            Visitor visitor) {
         if (closure.firstOffset() < history.getStartOffset()) {
             return false;
         }
         ExposedQueries search =
-                new ExposedQueries(Tracer.rebuild(history, topology, closure, earlierClosures), visitor);
+                new ExposedQueries(Tracer.rebuild(history, topology, closure, earlierClosures, memory), visitor);
         if (!search.openShardIds.isEmpty()) {
             history.scanQueryBatches(closure.firstOffset(), history.getEndOffset(), search::checkBatch);
         }

@@ -31,7 +31,7 @@ final class Refusals {
         return "";
     }
 
-    static String checkClosure(TraceJob job, Members members, long allocatedBytes, long maxBytes) {
+    static String checkClosure(TraceJob job, Members members) {
         if (Ids.getTimeMillis(members.getMinId()) < job.coveredFromMillis()) {
             return "the closure has request " + Ids.formatRequestId(members.getMinId()) + ", which is past retention"
                     + describeCoverage(job);
@@ -39,11 +39,19 @@ final class Refusals {
         if (members.getCount() > job.maxMembers()) {
             return "the closure exceeds the maximum closure size of " + job.maxMembers() + " requests";
         }
-        if (allocatedBytes > maxBytes) {
-            return "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT) + " MiB after "
-                    + members.getCount() + " requests; give the log nodes more heap, or narrow the selector";
-        }
         return "";
+    }
+
+    static String checkMemory(Members members, long allocatedBytes, long otherBytes, long maxBytes) {
+        if (allocatedBytes + otherBytes <= maxBytes) {
+            return "";
+        }
+        String problem = "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT)
+                + " MiB after " + members.getCount() + " requests";
+        return otherBytes == 0
+                ? problem + "; give the log nodes more heap, or narrow the selector"
+                : problem + "; other plans, containments and reports use " + (otherBytes >> MEBIBYTE_SHIFT)
+                        + " MiB of it, so try again when they have ended, or give the log nodes more heap";
     }
 
     private static String describeCoverage(TraceJob job) {

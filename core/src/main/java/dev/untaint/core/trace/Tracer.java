@@ -1,6 +1,7 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.repair.Closure;
@@ -41,19 +42,23 @@ public final class Tracer {
     private final MemberLoader memberLoader;
     private final MarkedSearch markedSearch;
     private final TailScan tailScan;
-    private final long maxBytes;
+    private final MemoryBudget.Reservation memory;
     /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
 
     private String refusal;
 
-    /** Creates a tracer that refuses a closure that needs more than {@code maxBytes}. A frozen job is never refused. */
-    public Tracer(TraceJob job, History history, Topology topology, Background background, long maxBytes) {
-        this(job, history, topology, new Workers(background), maxBytes);
+    /**
+     * Creates a tracer that refuses a closure for which the budget of {@code memory} has no room. A frozen job is never
+     * refused, but its memory counts.
+     */
+    public Tracer(
+            TraceJob job, History history, Topology topology, Background background, MemoryBudget.Reservation memory) {
+        this(job, history, topology, new Workers(background), memory);
     }
 
-    private Tracer(TraceJob job, History history, Topology topology, Workers workers, long maxBytes) {
-        this.maxBytes = maxBytes;
+    Tracer(TraceJob job, History history, Topology topology, Workers workers, MemoryBudget.Reservation memory) {
+        this.memory = memory;
         this.workers = workers;
         context = new TraceContext(job, history, topology);
         partitions = new Partitions(context, workers);
@@ -64,14 +69,28 @@ public final class Tracer {
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
     }
 
-    /** Returns an idle tracer with the fields and effects of {@code closure}, computed on the calling thread. */
-    static Tracer rebuild(History history, Topology topology, Closure closure, List<Closure> earlierClosures) {
+    /**
+     * Returns an idle tracer with the fields and effects of {@code closure}, computed on the calling thread.
+     *
+     * @throws MemoryBudgetException if the budget of {@code memory} has no room for it
+     */
+    static Tracer rebuild(
+            History history,
+            Topology topology,
+            Closure closure,
+            List<Closure> earlierClosures,
+            MemoryBudget.Reservation memory) {
         TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
-        Tracer tracer = new Tracer(job, history, topology, new Workers(null), Long.MAX_VALUE);
+        Tracer tracer = new Tracer(job, history, topology, new Workers(null), memory);
         List<MemberBatch> batches = closure.batches();
-        while (!tracer.advance(new TraceInput(closure.endOffset(), 0, batches, List.of(), List.of()))
-                .idle()) {
+        for (boolean idle = false; !idle; ) {
+            idle = tracer.advance(new TraceInput(closure.endOffset(), 0, batches, List.of(), List.of()))
+                    .idle();
             batches = List.of();
+            String shortage = tracer.reserveMemory();
+            if (!shortage.isEmpty()) {
+                throw new MemoryBudgetException(shortage);
+            }
         }
         return tracer;
     }
@@ -89,9 +108,14 @@ public final class Tracer {
         long work = 0;
         while (work < (long) WORK_PER_THREAD * workers.getParallelism() && refusal.isEmpty() && !isIdle(input)) {
             work += runPhase(input.endOffset());
+            String shortage = reserveMemory();
             if (!context.job.frozen()) {
-                refusal = Refusals.checkClosure(context.job, context.members, getAllocatedBytes(), maxBytes);
+                refusal = shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
             }
+        }
+        if (!refusal.isEmpty()) {
+            // The caller drops the tracer. Others that grow at the same time need not be refused too.
+            memory.close();
         }
         boolean idle = refusal.isEmpty() && isIdle(input);
         if (idle && work > 0) {
@@ -108,6 +132,12 @@ public final class Tracer {
     /** Returns the shards on which members wrote. */
     BitSet getWrittenShardIds() {
         return memberLoader.getWrittenShardIds();
+    }
+
+    /** Returns the refusal for a lack of memory, or an empty string. */
+    private String reserveMemory() {
+        long byteCount = getAllocatedBytes();
+        return Refusals.checkMemory(context.members, byteCount, memory.resize(byteCount), memory.getMaxBytes());
     }
 
     private boolean isIdle(TraceInput input) {

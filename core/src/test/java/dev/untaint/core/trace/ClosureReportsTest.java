@@ -5,6 +5,7 @@ import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.RequestInfo;
@@ -41,6 +42,7 @@ class ClosureReportsTest {
                 cluster.topology,
                 closure,
                 cluster.getClosures(0, closure.epoch() - 1),
+                new MemoryBudget(Long.MAX_VALUE).createReservation(),
                 (_, principal) -> exposedPrincipals.add(principal));
     }
 

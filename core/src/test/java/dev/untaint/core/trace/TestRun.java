@@ -3,6 +3,7 @@ package dev.untaint.core.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.History;
 import dev.untaint.core.record.Value;
@@ -40,9 +41,9 @@ final class TestRun {
         long repairEndOffset;
         TraceOutput output;
 
-        Group(int group, TraceJob job, Background background, long maxBytes) {
+        Group(int group, TraceJob job, Background background, MemoryBudget budget) {
             history = new CountingHistory(cluster.histories.get(group), accessCount);
-            tracer = new Tracer(job, history, cluster.topology, background, maxBytes);
+            tracer = new Tracer(job, history, cluster.topology, background, budget.createReservation());
             shardIds = cluster.topology.getShards().stream()
                     .filter(shard -> shard.group() == group)
                     .map(ShardInfo::id)
@@ -84,7 +85,7 @@ final class TestRun {
 
     /** Creates a run of the cluster's next repair. */
     static TestRun create(TestCluster cluster, Selector selector, Background background) {
-        return createLimited(cluster, selector, background, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        return createLimited(cluster, selector, background, 0, Long.MAX_VALUE, new MemoryBudget(Long.MAX_VALUE));
     }
 
     static TestRun createLimited(
@@ -93,12 +94,12 @@ final class TestRun {
             Background background,
             long coveredFromMillis,
             long maxMembers,
-            long maxBytes) {
+            MemoryBudget budget) {
         TestRun run = new TestRun(cluster, selector, cluster.closures.size() + 1);
         for (int group = 0; group < cluster.histories.size(); group++) {
             List<Closure> earlier = cluster.getClosures(group, run.epoch - 1);
             TraceJob job = new TraceJob(selector, run.epoch, earlier, coveredFromMillis, maxMembers, false);
-            run.groups.add(run.new Group(group, job, background, maxBytes));
+            run.groups.add(run.new Group(group, job, background, budget));
         }
         return run;
     }
@@ -114,7 +115,7 @@ final class TestRun {
         TestRun run = new TestRun(cluster, selector, epoch);
         for (int group = 0; group < groups.size(); group++) {
             TraceJob job = new TraceJob(selector, epoch, cluster.getClosures(group, epoch - 1), 0, 0, true);
-            Group frozen = run.new Group(group, job, background, 0);
+            Group frozen = run.new Group(group, job, background, new MemoryBudget(0));
             frozen.endOffset = groups.get(group).endOffset;
             frozen.inbox.addAll(groups.get(group).members);
             run.groups.add(frozen);
@@ -127,7 +128,8 @@ final class TestRun {
                 cluster.histories.get(group),
                 cluster.topology,
                 getClosures().get(group),
-                cluster.getClosures(group, epoch - 1));
+                cluster.getClosures(group, epoch - 1),
+                new MemoryBudget(Long.MAX_VALUE).createReservation());
     }
 
     TestRun runRound() {

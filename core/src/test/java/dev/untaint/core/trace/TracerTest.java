@@ -3,7 +3,9 @@ package dev.untaint.core.trace;
 import static dev.untaint.core.trace.TestCluster.ATTACKER;
 import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.EffectStatus;
@@ -11,6 +13,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
@@ -21,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +43,12 @@ class TracerTest {
 
     private TestRun traceLimited(Selector selector, long coveredFromMillis, long maxMembers, long maxBytes) {
         return TestRun.createLimited(
-                        cluster, selector, TestBackground.SEQUENTIAL, coveredFromMillis, maxMembers, maxBytes)
+                        cluster,
+                        selector,
+                        TestBackground.SEQUENTIAL,
+                        coveredFromMillis,
+                        maxMembers,
+                        new MemoryBudget(maxBytes))
                 .runRound();
     }
 
@@ -211,6 +221,39 @@ class TracerTest {
         TraceOutput output = traceLimited(selector, 0, 100, 8_000).getOutput();
         assertThat(output.refusal()).contains("memory budget");
         assertThat(output.idle()).isFalse();
+    }
+
+    @Test
+    void tracersAndPreviewsShareOneMemoryBudget() {
+        IntStream.range(0, 100).forEach(index -> runAttack(step -> step.set("field" + index, 1)));
+        TestRun unlimited = TestRun.traceAttacker(cluster);
+        MemoryBudget budget =
+                new MemoryBudget(unlimited.groups.getFirst().tracer.getAllocatedBytes() * 3 / 2);
+        Supplier<TraceOutput> trace = () -> TestRun.createLimited(
+                        cluster, cluster.selectPrincipal(ATTACKER), TestBackground.SEQUENTIAL, 0, 100, budget)
+                .runRound()
+                .getOutput();
+        Closure closure = unlimited.getClosures().getFirst();
+        Function<MemoryBudget.Reservation, ClosurePreview> createPreview = memory ->
+                new ClosurePreview(cluster.histories.getFirst(), cluster.topology, closure, List.of(), memory);
+
+        try (MemoryBudget.Reservation memory = budget.createReservation()) {
+            assertThat(createPreview.apply(memory)).isNotNull();
+            assertThat(trace.get().refusal()).contains("memory budget", "other plans");
+        }
+        assertThat(trace.get().idle()).isTrue();
+        assertThatThrownBy(() -> createPreview.apply(budget.createReservation()))
+                .isInstanceOf(MemoryBudgetException.class)
+                .hasMessageContaining("other plans");
+    }
+
+    @Test
+    void largeValuesExceedTheMemoryBudgetByLittle() {
+        Value large = new Value.Bytes(new byte[64 << 10]);
+        IntStream.range(0, 1_000).forEach(_ -> runAttack(step -> step.put("document", large)));
+        TestRun run = traceLimited(cluster.selectPrincipal(ATTACKER), 0, Long.MAX_VALUE, 1 << 20);
+        assertThat(run.getOutput().refusal()).contains("memory budget");
+        assertThat(run.groups.getFirst().tracer.getAllocatedBytes()).isLessThan(16 << 20);
     }
 
     @Test

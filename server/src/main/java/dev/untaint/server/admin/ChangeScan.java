@@ -62,7 +62,7 @@ final class ChangeScan {
         if (source.committed()) {
             scanRecords();
         } else {
-            scanPlan();
+            source.usePreview(this::scanPlan);
         }
         if (evaluator != null) {
             evaluator.flush();
@@ -105,15 +105,14 @@ final class ChangeScan {
                                     effect.status())));
         }
         if (kinds.contains(Kind.TOP_FIELD) && source.isReplayable()) {
-            source.createPreview().visitFields(field -> {
+            source.usePreview(preview -> preview.visitFields(field -> {
                 rankField(field);
                 return true;
-            });
+            }));
         }
     }
 
-    private void scanPlan() {
-        ClosurePreview preview = source.createPreview();
+    private void scanPlan(ClosurePreview preview) {
         if (kinds.stream().anyMatch(kind -> kind != Kind.EFFECT)) {
             preview.visitFields(field -> {
                 rankField(field);

@@ -4,7 +4,6 @@ import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.trace.ExposedQueries;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.replica.ShardInspections;
 import io.javalin.config.RoutesConfig;
@@ -103,18 +102,13 @@ final class GroupReportEndpoints {
 
     /** Ends with an empty row if the history says that query records are missing. */
     private static void listExposed(GroupClosure source, Consumer<ObjectNode> sink) {
-        boolean complete = ExposedQueries.find(
-                source.history(),
-                source.topology(),
-                source.closure(),
-                source.earlierClosures(),
-                (requestId, principal) -> {
-                    sink.accept(Json.createObject()
-                            .put("request_id", Ids.formatRequestId(requestId))
-                            .put("principal", principal)
-                            .put("time", Json.formatTime(Ids.getTimeMillis(requestId))));
-                    return true;
-                });
+        boolean complete = source.findExposedQueries((requestId, principal) -> {
+            sink.accept(Json.createObject()
+                    .put("request_id", Ids.formatRequestId(requestId))
+                    .put("principal", principal)
+                    .put("time", Json.formatTime(Ids.getTimeMillis(requestId))));
+            return true;
+        });
         if (!complete) {
             sink.accept(Json.createObject());
         }

@@ -7,6 +7,7 @@ import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
@@ -72,7 +73,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> fileGroupCount, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
                 clusterFile.settings().maxClosureRequests(),
-                Runtime.getRuntime().maxMemory() / 100 * TRACER_HEAP_PERCENT);
+                new MemoryBudget(Runtime.getRuntime().maxMemory() / 100 * TRACER_HEAP_PERCENT));
         inspections = new ShardInspections(context, host.getLoop());
     }
 

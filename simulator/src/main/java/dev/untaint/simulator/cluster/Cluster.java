@@ -3,6 +3,7 @@ package dev.untaint.simulator.cluster;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -117,7 +118,7 @@ public final class Cluster {
                 clock,
                 options.retentionMillis(),
                 MAX_CLOSURE_SIZE,
-                Long.MAX_VALUE);
+                new MemoryBudget(Long.MAX_VALUE));
     }
 
     ServiceCode createServiceCode(SimulatedProcess process) {

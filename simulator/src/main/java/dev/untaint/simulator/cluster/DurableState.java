@@ -89,7 +89,7 @@ public final class DurableState {
                 node.clusterClock(),
                 node.retentionMillis(),
                 node.maxClosureSize(),
-                node.maxTracerBytes());
+                node.tracerBudget());
         groups.add(new LogGroup(follower, new UnusedLog(), GroupSnapshot.EMPTY, new MemoryHistory(node.topology())));
     }
 

@@ -1,0 +1,54 @@
+package dev.untaint.core.cluster;
+
+/** The heap that all tracers of one log node share, so that concurrent plans cannot exhaust it. Thread-safe. */
+public final class MemoryBudget {
+    private final long maxBytes;
+    private long reservedBytes;
+
+    public MemoryBudget(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    public long getMaxBytes() {
+        return maxBytes;
+    }
+
+    /** Returns an empty reservation, which the caller must close. */
+    public Reservation createReservation() {
+        return new Reservation();
+    }
+
+    /** The memory of one tracer. */
+    public final class Reservation implements AutoCloseable {
+        private long byteCount;
+        private boolean closed;
+
+        private Reservation() {}
+
+        public long getMaxBytes() {
+            return maxBytes;
+        }
+
+        /**
+         * Records the memory in use, even beyond the budget, unless the reservation is closed.
+         *
+         * @return the bytes of all other reservations
+         */
+        public long resize(long newByteCount) {
+            synchronized (MemoryBudget.this) {
+                long otherBytes = reservedBytes - byteCount;
+                byteCount = closed ? 0 : newByteCount;
+                reservedBytes = otherBytes + byteCount;
+                return otherBytes;
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (MemoryBudget.this) {
+                closed = true;
+                resize(0);
+            }
+        }
+    }
+}
