@@ -15,7 +15,7 @@ import tools.jackson.core.JacksonException;
 class PlainJsonTest {
     private static final String CHARACTERS = "az09 /~-\"\\\n\u007f\u00e9\u20ac{}:,.e";
 
-    private interface Sized {
+    interface Sized {
         int size();
     }
 
