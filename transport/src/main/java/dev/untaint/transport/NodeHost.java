@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
  */
 public final class NodeHost implements AutoCloseable {
     /** Bounds the delay per hop while the machine is short of CPU; 0 disables pacing. See journal/turn-pacing.md. */
-    private static final long MAX_TURN_INTERVAL_MICROS = Long.getLong("untaint.maxTurnIntervalMicros", 2_000);
+    private static final long MAX_TURN_INTERVAL_MICROS = Long.getLong("untaint.maxTurnIntervalMicros", 3_000);
 
     private final ClusterFileWatcher watcher;
     private final NodeEventLoop loop;

@@ -21,7 +21,7 @@ final class TurnPacer {
     /** The overrun on an idle machine: timer slack, and the wake-up of a halted core. */
     private static final long IDLE_OVERRUN_NANOS = 100_000;
 
-    private static final int INTERVAL_PER_OVERRUN = 16;
+    private static final int INTERVAL_PER_OVERRUN = 32;
 
     private final long maxIntervalNanos;
     private long intervalNanos;
