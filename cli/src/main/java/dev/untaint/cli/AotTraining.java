@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class AotTraining {
     private static final long TIMEOUT_SECONDS = 120;
+    private static final int SWEPT_KEY_COUNT = 20;
     private static final String SCRIPT = """
             {"ops": [
               {"op": "set", "field": "a", "value": "x"}, {"op": "add", "field": "b", "delta": 1}, {"op": "get_all"},
@@ -48,6 +49,11 @@ final class AotTraining {
         InProcessCluster cluster = InProcessCluster.start(directory, Applications.load(ScriptApplication.NAME));
         try (ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
             client.callWithJson("attacker", "s0", "k", "command", SCRIPT).requireSuccess();
+            // No call accesses these keys during the repair, so the sweep compensates them.
+            for (int index = 0; index < SWEPT_KEY_COUNT; index++) {
+                client.callWithJson("attacker", "s0", "swept" + index, "command", SCRIPT)
+                        .requireSuccess();
+            }
             client.callWithJson("user", "s0", "k", "command", SCRIPT).requireSuccess();
             client.callWithJson("user", "s0", "k", "query", "{\"ops\": [{\"op\": \"get\", \"field\": \"a\"}]}");
             Main.createCommandLine().execute("cluster", "status", directoryOption);

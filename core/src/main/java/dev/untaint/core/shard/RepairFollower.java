@@ -1,7 +1,6 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.message.StreamMessage.Feed;
@@ -29,14 +28,7 @@ final class RepairFollower {
             .thenComparing(ShardDirective::stamp);
 
     static {
-        // These are first used while commands are held.
-        Codecs.generateCodecs(
-                Commit.class,
-                StreamMessage.RecentMembers.class,
-                StreamMessage.Lookup.class,
-                StreamMessage.LookupResult.class,
-                StreamRecord.Activation.class,
-                StreamRecord.RepairFinished.class);
+        RepairWarmUp.prepareClasses();
     }
 
     private final Session session;

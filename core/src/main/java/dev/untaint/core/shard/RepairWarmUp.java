@@ -1,0 +1,39 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * Prepares the JVM for its first repair, at start-up. Otherwise that repair generates codecs while commands are held,
+ * and the compiled code of every call is discarded when it first reaches a class that is not initialized. See
+ * journal/hold.md.
+ */
+final class RepairWarmUp {
+    private RepairWarmUp() {}
+
+    static void prepareClasses() {
+        Codecs.generateCodecs(
+                StreamMessage.Commit.class,
+                StreamMessage.RecentMembers.class,
+                StreamMessage.Lookup.class,
+                StreamMessage.LookupResult.class,
+                StreamRecord.Activation.class,
+                StreamRecord.RepairFinished.class);
+        Stream.of(Compensations.class, EffectResolver.class, Op.class, StreamRecord.class, Value.class)
+                .flatMap(host -> Arrays.stream(host.getNestMembers()))
+                .forEach(RepairWarmUp::initializeClass);
+    }
+
+    private static void initializeClass(Class<?> type) {
+        try {
+            Class.forName(type.getName(), true, type.getClassLoader());
+        } catch (ClassNotFoundException error) {
+            throw new IllegalStateException("the loaded class " + type.getName() + " is missing", error);
+        }
+    }
+}
