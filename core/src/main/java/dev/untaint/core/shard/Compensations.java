@@ -55,9 +55,11 @@ final class Compensations {
     boolean apply(KeyState key, List<Compensation> compensations) {
         List<FieldChange> changes = new ArrayList<>(compensations.size());
         try {
-            FieldLoader loader = new FieldLoader(context.store);
-            loader.add(key, compensations);
-            loader.flush();
+            if (compensations.size() > 1) {
+                FieldLoader loader = new FieldLoader(context.store);
+                loader.add(key, compensations);
+                loader.flush();
+            }
             for (Compensation compensation : compensations) {
                 changes.add(evaluate(key, compensation));
             }

@@ -35,22 +35,14 @@ final class EffectResolver {
     private final StagedEffects unstarted;
     private final RepairPacer pacer;
     private final Map<Long, Resolution> running = new LinkedHashMap<>();
-    private final Runnable resumeWork;
     private boolean scheduled;
 
-    EffectResolver(
-            Session session,
-            ShardContext context,
-            int epoch,
-            StagedEffects effects,
-            RepairPacer pacer,
-            Runnable resumeWork) {
+    EffectResolver(Session session, ShardContext context, int epoch, StagedEffects effects, RepairPacer pacer) {
         this.session = session;
         this.context = context;
         this.epoch = epoch;
         this.unstarted = effects;
         this.pacer = pacer;
-        this.resumeWork = resumeWork;
     }
 
     boolean isDone() {
@@ -94,7 +86,7 @@ final class EffectResolver {
             scheduled = true;
             session.schedule(0, () -> {
                 scheduled = false;
-                resumeWork.run();
+                pacer.resumeWork();
             });
         }
     }

@@ -17,6 +17,7 @@ final class RepairWork {
     private final int epoch;
     private final StagedFeed feed;
     private final Sweep sweep;
+    private final RepairPacer pacer;
     private boolean sendsChecked;
     private boolean finished;
 
@@ -26,10 +27,10 @@ final class RepairWork {
         this.startMillis = context.getMonotonicMillis();
         this.epoch = epoch;
         this.feed = feed;
-        RepairPacer pacer = new RepairPacer(session, this::resume);
+        pacer = new RepairPacer(session, context, this::runWork);
         compensations = new Compensations(session, context, epoch, feed);
-        sweep = new Sweep(session, context, feed, compensations, pacer, this::resume);
-        resolver = new EffectResolver(session, context, epoch, feed.getEffects(), pacer, this::resume);
+        sweep = new Sweep(session, context, feed, compensations, pacer);
+        resolver = new EffectResolver(session, context, epoch, feed.getEffects(), pacer);
     }
 
     void start() {
@@ -41,17 +42,17 @@ final class RepairWork {
                 sendsChecked = true;
                 finishIfDone();
             });
-            resume();
+            pacer.resumeWork();
         });
     }
 
     void onTick(long nowMillis) {
         sweep.onTick();
         resolver.onTick(nowMillis);
-        resume();
+        pacer.resumeWork();
     }
 
-    private void resume() {
+    private void runWork() {
         if (!finished) {
             resolver.resume();
             sweep.resume();

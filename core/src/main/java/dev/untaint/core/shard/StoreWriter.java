@@ -45,6 +45,7 @@ final class StoreWriter {
     private long appliedPosition;
     private boolean running;
     private @Nullable Runnable onStopped;
+    private @Nullable Runnable onNextWrite;
 
     StoreWriter(ShardContext context, Consumer<RuntimeException> onCorruption) {
         this.context = context;
@@ -114,6 +115,11 @@ final class StoreWriter {
         addTask(new Task<>(work, onSuccess));
     }
 
+    /** Runs {@code action} once the backlog has shrunk. It replaces an earlier action. */
+    void awaitNextWrite(Runnable action) {
+        onNextWrite = action;
+    }
+
     void wipe() {
         context.count(Counter.STORE_WIPES);
         submit(
@@ -142,6 +148,11 @@ final class StoreWriter {
         addTask(new Task<>(() -> writeBatches(batches), position -> {
             appliedPosition = position;
             backlogBytes -= bytes;
+            Runnable action = onNextWrite;
+            onNextWrite = null;
+            if (action != null) {
+                action.run();
+            }
         }));
     }
 

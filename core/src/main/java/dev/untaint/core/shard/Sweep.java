@@ -31,7 +31,6 @@ final class Sweep {
     private final StagedFeed feed;
     private final Compensations compensations;
     private final RepairPacer pacer;
-    private final Runnable resumeWork;
     private final ArrayDeque<List<Item>> unloadedBatches = new ArrayDeque<>();
     private final ArrayDeque<Iterator<Item>> loadedBatches = new ArrayDeque<>();
 
@@ -41,19 +40,12 @@ final class Sweep {
     private final ArrayDeque<StagedKey> retriedKeys = new ArrayDeque<>();
     private int loadingCount;
 
-    Sweep(
-            Session session,
-            ShardContext context,
-            StagedFeed feed,
-            Compensations compensations,
-            RepairPacer pacer,
-            Runnable resumeWork) {
+    Sweep(Session session, ShardContext context, StagedFeed feed, Compensations compensations, RepairPacer pacer) {
         this.session = session;
         this.context = context;
         this.feed = feed;
         this.compensations = compensations;
         this.pacer = pacer;
-        this.resumeWork = resumeWork;
     }
 
     void start() {
@@ -62,7 +54,7 @@ final class Sweep {
                     feed.getEncoded()::sortItems,
                     order -> {
                         feed.setSweepOrder(order);
-                        resumeWork.run();
+                        pacer.resumeWork();
                     },
                     error -> {
                         throw error;
@@ -138,7 +130,7 @@ final class Sweep {
         if (loadedCount < batch.size()) {
             unloadedBatches.add(List.copyOf(batch.subList(loadedCount, batch.size())));
         }
-        resumeWork.run();
+        pacer.resumeWork();
     }
 
     private void applyItem(Item item) {

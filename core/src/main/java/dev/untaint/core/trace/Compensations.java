@@ -40,6 +40,9 @@ final class Compensations {
     /** This partition's part of one shard's feed. */
     private static final class ShardQueue {
         final IntArrayFIFOQueue rows = new IntArrayFIFOQueue();
+        /** Queued fields that wait until the tracer is idle. */
+        final IntArrayFIFOQueue deferredRows = new IntArrayFIFOQueue();
+
         /** Fields whose key has moved to another shard since they were sent. */
         final IntArrayFIFOQueue movedRows = new IntArrayFIFOQueue();
 
@@ -118,6 +121,7 @@ final class Compensations {
             ShardQueue queue = queues.get(shardId);
             if (queue != null) {
                 queue.rows.clear();
+                queue.deferredRows.clear();
                 queue.movedRows.clear();
             }
         }
@@ -138,7 +142,7 @@ final class Compensations {
             if (queue.dirtyCount > 0) {
                 shardsWithWork.set(entry.getIntKey());
             }
-            if (!queue.rows.isEmpty() || !queue.movedRows.isEmpty()) {
+            if (!queue.rows.isEmpty() || !queue.deferredRows.isEmpty() || !queue.movedRows.isEmpty()) {
                 unsentFeeds.set(entry.getIntKey());
             }
         });
@@ -146,11 +150,14 @@ final class Compensations {
 
     int getQueuedCount(int shardId) {
         ShardQueue queue = queues.get(shardId);
-        return queue == null ? 0 : queue.rows.size();
+        return queue == null ? 0 : queue.rows.size() + queue.deferredRows.size();
     }
 
-    /** Moves unsent items of one shard into {@code chunk}, until it is full. */
-    void writeItems(int shardId, ChunkWriter chunk) {
+    /**
+     * Moves unsent items of one shard into {@code chunk}, until it is full. Most fields are folded once, so a first
+     * compensation is sent while the tracer works. One that has changed would change again, and waits for {@code idle}.
+     */
+    void writeItems(int shardId, ChunkWriter chunk, boolean idle) {
         ShardQueue queue = queues.get(shardId);
         if (queue == null) {
             return;
@@ -158,9 +165,14 @@ final class Compensations {
         while (chunk.getRemainingBytes() > 0 && !queue.movedRows.isEmpty()) {
             chunk.addItem(createWithdrawal(queue.movedRows.dequeueInt()));
         }
-        while (chunk.getRemainingBytes() > 0 && !queue.rows.isEmpty()) {
-            int row = queue.rows.dequeueInt();
-            if (getShardId(row) == shardId && hasFlag(row, QUEUED)) {
+        while (chunk.getRemainingBytes() > 0 && (!queue.rows.isEmpty() || (idle && !queue.deferredRows.isEmpty()))) {
+            int row = (queue.rows.isEmpty() ? queue.deferredRows : queue.rows).dequeueInt();
+            if (getShardId(row) != shardId || !hasFlag(row, QUEUED)) {
+                continue;
+            }
+            if (!idle && hasFlag(row, SENT | IN_TIMELINE)) {
+                queue.deferredRows.enqueue(row);
+            } else {
                 setFlag(row, QUEUED, false);
                 writeItem(row, chunk);
             }

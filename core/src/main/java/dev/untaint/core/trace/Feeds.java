@@ -148,7 +148,7 @@ final class Feeds {
     }
 
     /** Returns the next chunks of each shard, in order. The next call starts with the shards that this one omits. */
-    List<TraceOutput.Chunk> createChunks(BitSet readyShardIds, boolean withCompensations) {
+    List<TraceOutput.Chunk> createChunks(BitSet readyShardIds, boolean idle) {
         int[] shardIds = IntStream.concat(
                         readyShardIds.stream().filter(shardId -> shardId > lastShardId),
                         readyShardIds.stream().filter(shardId -> shardId <= lastShardId))
@@ -169,14 +169,14 @@ final class Feeds {
                 itemCount / ITEMS_PER_UNIT,
                 index -> chunks.set(
                         index,
-                        Stream.generate(() -> createChunk(shardIds[index], withCompensations))
+                        Stream.generate(() -> createChunk(shardIds[index], idle))
                                 .limit(maxChunkCount)
                                 .takeWhile(Objects::nonNull)
                                 .toList()));
         return chunks.stream().flatMap(List::stream).toList();
     }
 
-    private TraceOutput.@Nullable Chunk createChunk(int shardId, boolean withCompensations) {
+    private TraceOutput.@Nullable Chunk createChunk(int shardId, boolean idle) {
         ChunkWriter chunk = new ChunkWriter();
         ShardEffects effects = effectsByShard.get(shardId);
         while (effects != null && effects.sentCount < effects.effectIds.size() && chunk.getRemainingBytes() > 0) {
@@ -185,9 +185,7 @@ final class Feeds {
                 effectItems.copyTo(effects.addresses.getLong(index), chunk.startItem());
             }
         }
-        if (withCompensations) {
-            partitions.getAll().forEach(partition -> partition.compensations.writeItems(shardId, chunk));
-        }
+        partitions.getAll().forEach(partition -> partition.compensations.writeItems(shardId, chunk, idle));
         return chunk.isEmpty() ? null : new TraceOutput.Chunk(shardId, chunk.toByteArray());
     }
 

@@ -190,7 +190,6 @@ public final class Tracer {
         if (shardIds.isEmpty() || (input.repairEndOffset() > 0 && !feeds.readRepairRecords(input.repairEndOffset()))) {
             return List.of();
         }
-        // Until the tracer is idle, most compensations would be replaced by later ones. An effect is final.
         return feeds.createChunks(shardIds, idle);
     }
 

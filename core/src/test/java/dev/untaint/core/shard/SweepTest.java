@@ -97,7 +97,7 @@ class SweepTest extends ShardFixture {
         fenceAndCommit();
         advance(400);
 
-        assertThat(shard.getMetrics().logBacklogBytes()).isBetween(1L, 1L << 20);
+        assertThat(shard.getMetrics().logBacklogBytes()).isBetween(1L, 4L << 20);
         resumeLog();
         advance(400);
         assertThat(group.getRecords(Compensated.class)).hasSize(200);
