@@ -242,14 +242,17 @@ public final class Benchmark implements AutoCloseable {
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
         var span = new Interval(startNanos, System.nanoTime());
         SampleLog log = stopLoad(Phase.REPAIR, load);
-        monitor.waitUntilIdle();
-        try (var verifier = new RepairVerifier(cluster, readLeaderNames(), keyReader, retries)) {
+        Set<String> leaderNames = retries.run("waiting for an idle cluster", _ -> {
+            monitor.waitUntilIdle();
+            return readLeaderNames();
+        });
+        try (var verifier = new RepairVerifier(cluster, leaderNames, keyReader, retries)) {
             return verifyRepair(verifier, repair, log, span);
         }
     }
 
     private Set<String> readLeaderNames() throws InterruptedException {
-        return retries.run("GET /v1/status", _ -> admin.getClusterStatus())
+        return admin.getClusterStatus()
                 .required("log_leaders")
                 .valueStream()
                 .map(JsonNode::stringValue)

@@ -103,7 +103,6 @@ final class ShardRecords {
         addOp(nameIndex, kind, argument);
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private void addOp(int nameIndex, OpKind kind, long argument) {
         opHeaders.add((long) nameIndex << KIND_BITS | kind.ordinal());
         opArguments.add(argument);

@@ -4,6 +4,7 @@ import dev.untaint.client.AdminClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -31,10 +32,11 @@ final class GroupClient implements AutoCloseable {
     /** Returns the body of a GET of {@code path} on this group. */
     byte[] download(String path) throws InterruptedException {
         String target = path + (path.contains("?") ? "&" : "?") + "group=" + group;
+        var stallCount = new AtomicInteger();
         return retries.run("GET " + target, _ -> {
             int index = replicaIndex.get();
             try {
-                return downloadOnce(replicas.get(index), target);
+                return downloadOnce(replicas.get(index), target, stallCount);
             } catch (IOException | RuntimeException e) {
                 replicaIndex.compareAndSet(index, (index + 1) % replicas.size());
                 throw e;
@@ -43,7 +45,10 @@ final class GroupClient implements AutoCloseable {
     }
 
     /** The HTTP client has no timeout for a body, so another thread reads it, and an interrupt ends that. */
-    private byte[] downloadOnce(AdminClient replica, String target) throws IOException, InterruptedException {
+    private byte[] downloadOnce(AdminClient replica, String target, AtomicInteger stallCount)
+            throws IOException, InterruptedException {
+        // A list is silent while its scan skips records, so a fixed timeout could fail every attempt.
+        Duration timeout = retries.stallTimeout().multipliedBy(1L << stallCount.get());
         var body = new ByteArrayOutputStream();
         var transfer = new FutureTask<>(() -> {
             try (InputStream in = replica.openList(target)) {
@@ -54,20 +59,21 @@ final class GroupClient implements AutoCloseable {
         try {
             for (int byteCount = -1; byteCount < body.size(); ) {
                 byteCount = body.size();
-                if (waitUntilDone(transfer)) {
+                if (waitUntilDone(transfer, timeout)) {
                     return body.toByteArray();
                 }
             }
-            throw new IOException(
-                    "no byte arrived for " + retries.stallTimeout().toMillis() + " ms");
+            stallCount.incrementAndGet();
+            throw new IOException("no byte arrived for " + timeout.toMillis() + " ms");
         } finally {
             transfer.cancel(true);
         }
     }
 
-    private boolean waitUntilDone(FutureTask<Long> transfer) throws IOException, InterruptedException {
+    private static boolean waitUntilDone(FutureTask<Long> transfer, Duration timeout)
+            throws IOException, InterruptedException {
         try {
-            transfer.get(retries.stallTimeout().toNanos(), TimeUnit.NANOSECONDS);
+            transfer.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
             return true;
         } catch (TimeoutException _) {
             return false;

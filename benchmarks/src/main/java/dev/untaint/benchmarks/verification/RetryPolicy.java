@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * Repeats a read that failed because a node was away or busy. Immutable.
  *
  * @param timeout how long after its first failure one read is given up
- * @param stallTimeout how long a download may go without receiving a byte
+ * @param stallTimeout how long a download may go without receiving a byte; it doubles each time that it ends one
  * @param log gets the first failure of each read
  */
 public record RetryPolicy(Duration timeout, Duration stallTimeout, Consumer<String> log) {

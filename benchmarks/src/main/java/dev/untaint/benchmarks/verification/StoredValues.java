@@ -26,7 +26,6 @@ final class StoredValues implements AutoCloseable {
     private static final int MAX_BATCHES_IN_FLIGHT_PER_SHARD = 4;
     private static final int ZSTD_LEVEL = 1;
 
-    @SuppressWarnings("ArrayRecordComponent")
     private record Batch(String service, List<String> keys, byte[] compressedResponse) {}
 
     private final KeyReader reader;

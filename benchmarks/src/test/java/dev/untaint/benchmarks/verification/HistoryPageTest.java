@@ -1,0 +1,72 @@
+package dev.untaint.benchmarks.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.record.HistoryPageWriter;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import dev.untaint.oracle.OperationEvaluator;
+import dev.untaint.oracle.Oracle;
+import dev.untaint.oracle.ShardId;
+import dev.untaint.oracle.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The writer of pages is in core and their parser in the oracle, which share no code. */
+class HistoryPageTest {
+    private static final long REQUEST_ID = Long.MAX_VALUE - 5;
+    private static final TraceId TRACE_ID = new TraceId(1, 2);
+
+    private static byte[] writePage() {
+        List<Op> ops = List.of(
+                new Op.Get("a", 7),
+                new Op.GetAll(),
+                new Op.AtLeast("a", Long.MIN_VALUE, true),
+                new Op.Put("é", Value.ABSENT, new Value.Bytes(new byte[] {-1, 0})),
+                new Op.Put("b", new Value.Int(1), Value.ABSENT),
+                new Op.Add("c", Value.ABSENT, -3));
+        var request = new RequestInfo(REQUEST_ID, 9, "user", TRACE_ID);
+        var page = new HistoryPageWriter(true);
+        page.addRecord(
+                new ShardInfo(4, "s", 2, 0),
+                1L << 40,
+                new StreamRecord.Step(request, "0", "k", "h", 0, 0, ops, null, 0, null));
+        return page.toByteArray();
+    }
+
+    private static List<Step> parsePage(byte[] page) {
+        var steps = new ArrayList<Step>();
+        new Oracle(List.of(), OperationEvaluator.NONE).readHistoryPage(page, steps::add);
+        return steps;
+    }
+
+    @Test
+    void parsesWhatWasWritten() {
+        List<dev.untaint.oracle.Op> ops = List.of(
+                new dev.untaint.oracle.Op.Get("a", 7),
+                new dev.untaint.oracle.Op.GetAll(),
+                new dev.untaint.oracle.Op.AtLeast("a", Long.MIN_VALUE, true),
+                new dev.untaint.oracle.Op.Set("é", dev.untaint.oracle.Value.of(new byte[] {-1, 0})),
+                new dev.untaint.oracle.Op.Set("b", dev.untaint.oracle.Value.ABSENT),
+                new dev.untaint.oracle.Op.Add("c", -3));
+        assertThat(parsePage(writePage()))
+                .containsExactly(
+                        new Step(new ShardId("s", 2), 1L << 40, "k", REQUEST_ID, 9, "user", TRACE_ID.toString(), ops));
+    }
+
+    @Test
+    void rejectsTruncatedPageAndUnknownFormat() {
+        byte[] page = writePage();
+        assertThatThrownBy(() -> parsePage(Arrays.copyOf(page, page.length - 1)))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+        page[0]++;
+        assertThatThrownBy(() -> parsePage(page)).hasMessageContaining("format 2, expected 1");
+    }
+}
