@@ -7,13 +7,10 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /**
  * The encoding of {@link StreamRecord.QueryBatch#compressedReads}: one zstd frame of a version, a count and columns.
@@ -43,24 +40,63 @@ public final class QueryReads {
 
     private QueryReads() {}
 
+    /** Collects reads as columns of bytes, so that no object outlives its step. Not thread-safe. */
+    public static final class Builder {
+        private final ByteWriter times = new ByteWriter();
+        private final ByteWriter shards = new ByteWriter();
+        private final ByteWriter sequences = new ByteWriter();
+        private final ByteWriter epochs = new ByteWriter();
+        private final ByteWriter keyVersions = new ByteWriter();
+        private final ByteWriter principals = new ByteWriter();
+        private final ByteWriter keys = new ByteWriter();
+        private final ByteWriter ops = new ByteWriter();
+        private long previousTime;
+        private long previousEpoch;
+        private long previousKeyVersion;
+        private int readCount;
+
+        public int getReadCount() {
+            return readCount;
+        }
+
+        public void add(QueryRead read) {
+            long time = read.requestId() >>> ID_SUFFIX_BITS;
+            times.writeSigned(time - previousTime);
+            shards.writeUnsigned((read.requestId() & ((1 << ID_SUFFIX_BITS) - 1)) >>> SEQUENCE_BITS);
+            sequences.writeUnsigned(read.requestId() & ((1 << SEQUENCE_BITS) - 1));
+            epochs.writeSigned(read.epoch() - previousEpoch);
+            keyVersions.writeSigned(read.keyVersion() - previousKeyVersion);
+            principals.writeString(read.principal());
+            keys.writeString(read.key());
+            OPS_CODEC.write(ops, read.ops());
+            previousTime = time;
+            previousEpoch = read.epoch();
+            previousKeyVersion = read.keyVersion();
+            readCount++;
+        }
+
+        /** Codes every value as new: zstd finds the repetitions for less CPU time than a dictionary. */
+        public byte[] compress() {
+            ByteWriter output = new ByteWriter(principals.size() + keys.size() + ops.size() + readCount * 16);
+            output.writeByte(FORMAT_VERSION);
+            output.writeUnsigned(readCount);
+            for (ByteWriter column : List.of(times, shards, sequences, epochs, keyVersions)) {
+                output.writeRaw(column.getArray(), 0, column.size());
+            }
+            byte[] newValueCodes = new byte[readCount];
+            for (ByteWriter column : List.of(principals, keys, ops)) {
+                output.writeRaw(newValueCodes, 0, readCount);
+                output.writeRaw(column.getArray(), 0, column.size());
+            }
+            byte[] frame = Zstd.compress(output.toByteArray(), COMPRESSION_LEVEL);
+            return output.size() <= getMaxDecodedBytes(frame) ? frame : padFrame(frame, output.size() / MAX_EXPANSION);
+        }
+    }
+
     public static byte[] encode(List<QueryRead> reads) {
-        ByteWriter output = new ByteWriter(64 + reads.size() * 16);
-        output.writeByte(FORMAT_VERSION);
-        output.writeUnsigned(reads.size());
-        writeDifferences(output, reads, read -> read.requestId() >>> ID_SUFFIX_BITS);
-        for (QueryRead read : reads) {
-            output.writeUnsigned((read.requestId() & ((1 << ID_SUFFIX_BITS) - 1)) >>> SEQUENCE_BITS);
-        }
-        for (QueryRead read : reads) {
-            output.writeUnsigned(read.requestId() & ((1 << SEQUENCE_BITS) - 1));
-        }
-        writeDifferences(output, reads, QueryRead::epoch);
-        writeDifferences(output, reads, QueryRead::keyVersion);
-        writeDictionary(output, reads, QueryRead::principal, STRING_CODEC);
-        writeDictionary(output, reads, QueryRead::key, STRING_CODEC);
-        writeDictionary(output, reads, QueryRead::ops, OPS_CODEC);
-        byte[] frame = Zstd.compress(output.toByteArray(), COMPRESSION_LEVEL);
-        return output.size() <= getMaxDecodedBytes(frame) ? frame : padFrame(frame, output.size() / MAX_EXPANSION);
+        Builder builder = new Builder();
+        reads.forEach(builder::add);
+        return builder.compress();
     }
 
     /** Appends a frame that zstd skips. */
@@ -127,15 +163,6 @@ public final class QueryReads {
         }
     }
 
-    private static void writeDifferences(ByteWriter output, List<QueryRead> reads, ToLongFunction<QueryRead> column) {
-        long previous = 0;
-        for (QueryRead read : reads) {
-            long value = column.applyAsLong(read);
-            output.writeSigned(value - previous);
-            previous = value;
-        }
-    }
-
     private static long[] readDifferences(ByteReader input, int count) {
         long[] values = new long[count];
         long previous = 0;
@@ -144,21 +171,6 @@ public final class QueryReads {
             values[index] = previous;
         }
         return values;
-    }
-
-    private static <T> void writeDictionary(
-            ByteWriter output, List<QueryRead> reads, Function<QueryRead, T> column, Codec<T> codec) {
-        Object2IntOpenHashMap<T> codes = new Object2IntOpenHashMap<>(reads.size());
-        ByteWriter newValues = new ByteWriter();
-        for (QueryRead read : reads) {
-            T value = column.apply(read);
-            int code = codes.putIfAbsent(value, codes.size() + 1);
-            output.writeUnsigned(code);
-            if (code == 0) {
-                codec.write(newValues, value);
-            }
-        }
-        output.writeRaw(newValues.getArray(), 0, newValues.size());
     }
 
     private static <T> List<T> readDictionary(ByteReader input, int count, Codec<T> codec) {

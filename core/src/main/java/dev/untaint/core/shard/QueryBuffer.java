@@ -3,8 +3,6 @@ package dev.untaint.core.shard;
 import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Collects the reads of queries, compresses them in the background, and appends them. Nothing waits for these records.
@@ -18,7 +16,7 @@ final class QueryBuffer {
 
     private final Session session;
     private final ShardContext context;
-    private List<QueryRead> reads = new ArrayList<>();
+    private QueryReads.Builder reads = new QueryReads.Builder();
     private int opCount;
     private int compressionCount;
     private long lostCount;
@@ -30,7 +28,7 @@ final class QueryBuffer {
     }
 
     boolean isEmpty() {
-        return reads.isEmpty() && compressionCount == 0;
+        return reads.getReadCount() == 0 && compressionCount == 0;
     }
 
     boolean isCompressing() {
@@ -38,7 +36,7 @@ final class QueryBuffer {
     }
 
     void add(QueryRead read) {
-        if (reads.isEmpty()) {
+        if (reads.getReadCount() == 0) {
             flushMillis = context.getMonotonicMillis() + FLUSH_MILLIS;
         }
         reads.add(read);
@@ -55,19 +53,19 @@ final class QueryBuffer {
     }
 
     void flush() {
-        if (reads.isEmpty()) {
+        if (reads.getReadCount() == 0) {
             return;
         }
-        List<QueryRead> batch = reads;
-        reads = new ArrayList<>();
+        QueryReads.Builder batch = reads;
+        reads = new QueryReads.Builder();
         opCount = 0;
         if (compressionCount >= MAX_COMPRESSIONS || session.stream.getBacklogBytes() > MAX_LOG_BACKLOG_BYTES) {
-            lostCount += batch.size();
-            context.count(Counter.QUERY_READS_LOST, batch.size());
+            lostCount += batch.getReadCount();
+            context.count(Counter.QUERY_READS_LOST, batch.getReadCount());
             return;
         }
         compressionCount++;
-        session.submit(() -> QueryReads.encode(batch), this::appendBatch, error -> {
+        session.submit(batch::compress, this::appendBatch, error -> {
             throw error;
         });
     }
