@@ -4,13 +4,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
-/** The keys in memory. Beyond its size, it evicts the least recently used that are unlocked and fully in the store. */
+/**
+ * The keys in memory. Beyond its size, it evicts keys that are unlocked and fully in the store, by the second-chance
+ * algorithm. Exact LRU order would write to three old objects per access, which each young collection must then scan.
+ */
 final class KeyCache {
     private static final int MAX_SKIPPED_KEYS = 4;
+    private static final int MAX_SECOND_CHANCES = 32;
 
     private final ShardContext context;
     private final StoreWriter storeWriter;
-    private final LinkedHashMap<String, KeyState> keys = new LinkedHashMap<>(1024, 0.75f, true);
+    private final LinkedHashMap<String, KeyState> keys = new LinkedHashMap<>(1024);
 
     /** The feeds whose sweep has compensated keys outside the cache, until the store has those records. */
     private final List<EncodedCompensations> overlays = new ArrayList<>();
@@ -37,6 +41,8 @@ final class KeyCache {
             context.count(Counter.CACHE_MISSES);
             state = createState(key, overlays.size());
             keys.put(key, state);
+        } else {
+            state.referenced = true;
         }
         return state;
     }
@@ -82,9 +88,13 @@ final class KeyCache {
         bytes += state.getBytes() - state.accountedBytes;
         state.accountedBytes = state.getBytes();
         int skippedCount = 0;
+        int secondChanceCount = 0;
         while (bytes > context.options.cacheBytes() && skippedCount < MAX_SKIPPED_KEYS) {
             KeyState eldest = keys.pollFirstEntry().getValue();
-            if (eldest.locked
+            if (eldest.referenced && secondChanceCount++ < MAX_SECOND_CHANCES) {
+                eldest.referenced = false;
+                keys.put(eldest.key, eldest);
+            } else if (eldest.locked
                     || eldest.reservation != null
                     || !eldest.lockWaiters.isEmpty()
                     || !eldest.isStored(appliedPosition)) {

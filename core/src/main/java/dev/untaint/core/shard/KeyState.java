@@ -39,6 +39,8 @@ final class KeyState {
     final String key;
     final ArrayDeque<Call> lockWaiters = new ArrayDeque<>(0);
     boolean locked;
+    /** The key has been used since the cache loaded it, or last considered it for eviction. */
+    boolean referenced;
 
     @Nullable KeyReservation reservation;
     /** The last step that wrote the key. A query waits until it is durable. */
