@@ -2,7 +2,9 @@ package dev.untaint.transport;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,7 @@ final class InboundRings implements PolledInput {
 
     private final long flagsFileId = SharedFiles.createFileId();
     private final @Nullable Ring[] rings = new Ring[ReadyFlags.RING_COUNT];
+    private final List<Ring> readyRings = new ArrayList<>();
     private @Nullable Arena flagsArena;
     /** Created with the first ring. */
     private @Nullable ReadyFlags flags;
@@ -62,16 +65,18 @@ final class InboundRings implements PolledInput {
             wakeUpRequested = false;
             current.cancelWakeUp();
         }
-        int readyCount = 0;
         for (int wordIndex = 0; wordIndex < ReadyFlags.WORD_COUNT; wordIndex++) {
             for (long bits = current.takeWord(wordIndex); bits != 0; bits &= bits - 1) {
                 Ring ring = rings[wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits)];
-                if (ring != null) {
-                    ring.readMessages();
-                    readyCount++;
+                // Each test misses the CPU's caches. In a loop of their own, those misses overlap.
+                if (ring != null && ring.messages.hasMessage()) {
+                    readyRings.add(ring);
                 }
             }
         }
+        int readyCount = readyRings.size();
+        readyRings.forEach(Ring::readMessages);
+        readyRings.clear();
         return readyCount;
     }
 

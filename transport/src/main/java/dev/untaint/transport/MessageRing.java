@@ -99,6 +99,10 @@ final class MessageRing {
         return message;
     }
 
+    boolean hasMessage() {
+        return (int) INT.getAcquire(segment, getOffset(position)) != 0;
+    }
+
     long getPosition() {
         return position;
     }
