@@ -22,6 +22,7 @@ final class HandlerThread implements Execution {
     private static final int MAX_INLINE_STEP_COUNT = 16;
 
     /** Created in advance: initializing its class at the first activation would deoptimize every handler. */
+    @SuppressWarnings("StaticAssignmentOfThrowable")
     private static final CallAbortedError ABORTED = new CallAbortedError();
 
     private static final Object RESUMING = new Object();
