@@ -31,7 +31,8 @@ streamed past the replayed history.
 `LargeHistoryTest` with `-Doracle.requestCount=25000000` has 100 million steps, 25 million keys, 12.5 million members
 and chains 1,000 deep. Generating it, verifying it and counting key-level suspects took 44 s with `-Xmx24g` on 32 cores
 (one run). That excludes parsing JSON, which ran at 250,000 to 320,000 lines/s per stream (354-byte lines, on a busy
-machine). So a large history needs one export per log group, read in parallel.
+machine). So a large history needs one export per log group, read in parallel. [Verifying 370 million steps](verification-at-scale.md)
+replaced these columns and that export.
 
 ## Wrong guesses
 
