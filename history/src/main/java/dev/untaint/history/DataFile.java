@@ -17,14 +17,15 @@ final class DataFile extends HistoryFile implements FrameSource {
     /** Concatenates consecutive sources. */
     static void write(FileOutput output, List<? extends FrameSource> sources) throws IOException {
         byte[] buffer = new byte[FileOutput.BUFFER_BYTES];
-        long startOffset = sources.getFirst().getStartOffset();
+        FileOutput.Section body = output.createSection(0);
         for (FrameSource source : sources) {
             for (long offset = source.getStartOffset(); offset < source.getEndOffset(); offset += buffer.length) {
                 int length = (int) Math.min(buffer.length, source.getEndOffset() - offset);
                 source.copyTo(offset, buffer, 0, length);
-                output.write(offset - startOffset, buffer, length);
+                body.getWriter().writeRaw(buffer, 0, length);
             }
         }
+        body.flush();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import java.util.Arrays;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -18,6 +19,12 @@ import java.nio.file.Path;
  */
 final class FileOutput implements AutoCloseable {
     static final int BUFFER_BYTES = 64 * MappedFile.PAGE_BYTES;
+
+    /**
+     * A file system with large folios caches an aligned write of this size as one huge page. Random reads of the
+     * mapping then miss the TLB less often.
+     */
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     /** Bounds the dirty pages that an fsync of the Raft log, on the same disk, may have to wait for. */
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
@@ -39,7 +46,7 @@ final class FileOutput implements AutoCloseable {
     void write(long position, byte[] bytes, int length) throws IOException {
         // The JDK copies each write into a cached direct buffer of the same size, so writes stay small.
         for (int written = 0; written < length; ) {
-            ByteBuffer chunk = ByteBuffer.wrap(bytes, written, Math.min(BUFFER_BYTES, length - written));
+            ByteBuffer chunk = ByteBuffer.wrap(bytes, written, Math.min(HUGE_PAGE_BYTES, length - written));
             written += channel.write(chunk, position + written);
         }
         unsyncedBytes += length;
@@ -93,10 +100,15 @@ final class FileOutput implements AutoCloseable {
             return flushedPosition + writer.size();
         }
 
-        /** Returns the buffer, after flushing it if it is full. */
+        /** Returns the buffer, after writing what it has up to the next boundary of a huge page. */
         ByteWriter getWriter() throws IOException {
-            if (writer.size() >= BUFFER_BYTES) {
-                flush();
+            int byteCount = HUGE_PAGE_BYTES - (int) (flushedPosition & (HUGE_PAGE_BYTES - 1));
+            if (writer.size() >= byteCount) {
+                write(flushedPosition, writer.getArray(), byteCount);
+                flushedPosition += byteCount;
+                byte[] remainder = Arrays.copyOfRange(writer.getArray(), byteCount, writer.size());
+                writer.clear();
+                writer.writeRaw(remainder, 0, remainder.length);
             }
             return writer;
         }
