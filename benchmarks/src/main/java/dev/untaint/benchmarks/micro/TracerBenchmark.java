@@ -38,9 +38,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The system properties {@code untouched} and {@code dirty} add that many commands after each settlement: on fields
- * that the repair never touches, and on dirty fields. The property {@code profile}, such as {@code full}, selects a
- * {@link TamberloHistory} instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored. With {@code warmUp=true},
- * a {@link WarmUpTrace} of the first group precedes the runs.
+ * that the repair never touches, and on dirty fields. The property {@code older} adds that many commands on untouched
+ * fields before the attack. The property {@code profile}, such as {@code full}, selects a {@link TamberloHistory}
+ * instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored. With {@code warmUp=true}, a {@link WarmUpTrace} of
+ * the first group precedes the runs.
  */
 public final class TracerBenchmark {
     private static final int FIRST_THREAD_ARGUMENT = 4;
@@ -52,6 +53,7 @@ public final class TracerBenchmark {
     private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(3);
     private static final int UNTOUCHED_COUNT = Integer.getInteger("untouched", 0);
     private static final int DIRTY_COUNT = Integer.getInteger("dirty", 0);
+    private static final long OLDER_COUNT = Long.getLong("older", 0);
 
     private static final @Nullable String PROFILE_NAME = System.getProperty("profile");
 
@@ -84,7 +86,8 @@ public final class TracerBenchmark {
                         arguments[1],
                         arguments[2],
                         arguments[3],
-                        Objects.requireNonNullElse(PROFILE_NAME, UNTOUCHED_COUNT + "-" + DIRTY_COUNT))));
+                        Objects.requireNonNullElse(
+                                PROFILE_NAME, UNTOUCHED_COUNT + "-" + DIRTY_COUNT + "-" + OLDER_COUNT))));
         List<SegmentHistory> histories = benchmark.openHistories(directory);
         try {
             if (Boolean.getBoolean("warmUp")) {
@@ -128,6 +131,7 @@ public final class TracerBenchmark {
         if (profile == null) {
             IntStream.range(0, histories.size()).parallel().forEach(group -> {
                 SyntheticHistory generator = new SyntheticHistory(topology, group, histories.get(group)::append);
+                generator.appendUntouchedSettlements(OLDER_COUNT);
                 generator.appendAttack(forgedCount);
                 generator.appendSettlements(commandCount, UNTOUCHED_COUNT, DIRTY_COUNT);
             });
