@@ -19,9 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param tlsDirectory holds the certificates; a relative path starts in the directory of the admin token file
  * @param trustedGateways with TLS, the names of the certificates whose holders may set a call's principal
  * @param exposeDevelopmentHandlers with TLS, makes the handlers reachable that are public only in development
- * @param unixSocketsEnabled nodes with the same host exchange messages over Unix domain sockets, which saves about
- *     5% of the CPU (journal/always-on-cost.md). It is off because firewalls, proxies and packet captures do not see
- *     that traffic. Turn it on where many nodes share a host.
+ * @param unixSocketsEnabled nodes with the same host exchange messages over Unix domain sockets, and shards without
+ *     TLS over shared memory, which saves about a quarter of their CPU (journal/shared-memory.md). It is off because
+ *     firewalls, proxies and packet captures do not see that traffic. Turn it on where many nodes share a host.
  */
 public record Settings(
         long retentionSeconds,
