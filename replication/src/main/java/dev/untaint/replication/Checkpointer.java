@@ -115,6 +115,9 @@ final class Checkpointer {
         if (recentIndexes.size() > MAX_RETAINED_INTERVALS) {
             firstRetainedIndex = Math.max(firstRetainedIndex, recentIndexes.removeFirst());
         }
+        // A leader's state machine can be ahead of the apply thread of Ratis, which still reads each entry.
+        firstRetainedIndex =
+                Math.min(firstRetainedIndex, division.get().getInfo().getLastAppliedIndex());
         // Ratis logs a failed purge, and the next one covers the same segments.
         var _ = division.get().getRaftLog().purge(Math.min(firstRetainedIndex, store.getHeldIndex()) - 1);
     }

@@ -6,8 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -26,7 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a leader's entries and heartbeats to one follower, on a thread that Ratis starts for the term.
+ * Sends a leader's entries and heartbeats to one follower, on a thread that Ratis starts for the term. The
+ * same thread submits the entries of its turns, and passes them to the state machine, which saves thread hand-offs.
  *
  * <p>Unlike the appenders of Ratis, it lowers the match index of a follower that lost entries, and it counts a follower
  * that waits for a slow fsync as alive. It retries until the term ends, because Ratis does not count the follower of a
@@ -34,15 +33,19 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
-    private static final long HEARTBEAT_INTERVAL_MILLIS = 75;
     private static final long RETRY_DELAY_MILLIS = 50;
     private static final int MAX_REQUEST_BYTES = 2 << 20;
 
     private final PeerNetwork network;
     private final Consumer<Throwable> failureListener;
-    private final Semaphore newEntrySignal = new Semaphore(0);
+    private final StateMachineDriver driver;
+    private final long term;
+    private final Proposer.Sender sender;
     private final LeaderStallDetector stallDetector = new LeaderStallDetector();
     private volatile @Nullable PeerConnection connection;
+    private long lastSendNanos;
+    private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private long commitSendNanos = System.nanoTime() - AppendSchedule.BATCH_INTERVAL_NANOS;
 
     FollowerAppender(
             RaftServer.Division division,
@@ -53,6 +56,9 @@ final class FollowerAppender extends LogAppenderBase {
         super(division, state, follower);
         this.network = network;
         this.failureListener = failureListener;
+        driver = (StateMachineDriver) division.getStateMachine();
+        term = division.getInfo().getCurrentTerm();
+        sender = driver.getOrCreateProposer(term).addSender();
     }
 
     @Override
@@ -71,20 +77,23 @@ final class FollowerAppender extends LogAppenderBase {
         }
     }
 
+    /** The proposer decides when to send. */
     @Override
-    public void notifyLogAppender() {
-        newEntrySignal.release();
-    }
+    public void notifyLogAppender() {}
 
-    /** Also closes the connection: Ratis waits for this thread, and an interrupt does not end a socket read. */
+    /**
+     * Also closes the connection, since an interrupt does not end a socket read. Ratis must not wait for this thread:
+     * it would hold the server's lock, which submitting an entry needs. So a later leader may change the log while
+     * this thread runs, and whatever it reads there is valid only if {@link #isRunning} afterwards.
+     */
     @Override
     public CompletableFuture<LifeCycle.State> stopAsync() {
-        CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+        var _ = super.stopAsync();
         PeerConnection current = connection;
         if (current != null) {
             current.close();
         }
-        return stopped;
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
     @Override
@@ -113,25 +122,27 @@ final class FollowerAppender extends LogAppenderBase {
                 isPositionConfirmed = false;
                 continue;
             }
+            long logEndIndex = getRaftLog().getNextIndex();
             // Without a previous entry, Ratis would let a heartbeat commit the follower's entry 0 unchecked.
-            List<LogEntryProto> entries = isPositionConfirmed || previous == null ? readEntries(nextIndex) : List.of();
-            isPositionConfirmed = handleReply(sendEntries(peer, previous, entries), nextIndex + entries.size());
-            if (isPositionConfirmed) {
-                awaitEntryOrHeartbeat();
+            List<LogEntryProto> entries =
+                    isPositionConfirmed || previous == null ? readEntries(nextIndex, logEndIndex) : List.of();
+            long endIndex = nextIndex + entries.size();
+            isPositionConfirmed = handleReply(sendEntries(peer, previous, entries), entries, endIndex);
+            if (isPositionConfirmed && endIndex == logEndIndex) {
+                sender.awaitNextRequest(endIndex, lastSendNanos);
             }
         }
     }
 
     /** Until its term's first entry commits, a leader applies nothing however far a follower has caught up. */
     private boolean isLeaderStalled() {
-        long appliedIndex = ((StateMachineDriver) getServer().getStateMachine()).getAppliedIndex();
         return getServer().getInfo().isLeaderReady()
-                && stallDetector.isStalled(appliedIndex, getFollower().getMatchIndex());
+                && stallDetector.isStalled(
+                        driver.getAppliedIndex(), getFollower().getMatchIndex());
     }
 
-    private List<LogEntryProto> readEntries(long firstIndex) throws IOException {
+    private List<LogEntryProto> readEntries(long firstIndex, long endIndex) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
-        long endIndex = getRaftLog().getNextIndex();
         int totalBytes = 0;
         for (long index = firstIndex; index < endIndex && totalBytes < MAX_REQUEST_BYTES; index++) {
             LogEntryProto entry = readEntry(index);
@@ -157,6 +168,17 @@ final class FollowerAppender extends LogAppenderBase {
         FollowerInfo follower = getFollower();
         AppendEntriesRequestProto request =
                 getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
+        if (!isRunning()) {
+            throw new IOException("term " + term + " has ended");
+        }
+        lastSendNanos = System.nanoTime();
+        // A follower that learns of commits less often applies them in batches, with fewer wake-ups.
+        if (lastSendNanos - commitSendNanos >= AppendSchedule.BATCH_INTERVAL_NANOS) {
+            commitSendNanos = lastSendNanos;
+            sentCommitIndex = request.getLeaderCommit();
+        } else {
+            request = request.toBuilder().setLeaderCommit(sentCommitIndex).build();
+        }
         follower.updateLastRpcSendTime(entries.isEmpty());
         peer.beginRequest(PeerConnection.RequestType.APPEND_ENTRIES);
         peer.writeMessage(request);
@@ -166,9 +188,11 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     /** Returns whether the follower has fsynced this leader's entries before {@code endIndex}. */
-    private boolean handleReply(AppendEntriesReplyProto reply, long endIndex) throws IOException {
+    private boolean handleReply(AppendEntriesReplyProto reply, List<LogEntryProto> entries, long endIndex)
+            throws IOException {
         FollowerInfo follower = getFollower();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            deliverCommittedEntries(entries);
             follower.updateNextIndex(endIndex);
             if (follower.updateMatchIndex(endIndex - 1)) {
                 getLeaderState().onFollowerSuccessAppendEntries(follower);
@@ -184,21 +208,20 @@ final class FollowerAppender extends LogAppenderBase {
             follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
             return false;
         }
-        // LogAppender.onFollowerTerm takes the server's lock, which a leader that is stepping down holds while it waits
-        // for this thread.
         getLeaderState().onFollowerTerm(follower, reply.getTerm());
         throw new IOException("follower in term " + reply.getTerm() + " replied " + reply.getResult());
     }
 
-    private void awaitEntryOrHeartbeat() throws InterruptedException {
-        while (!hasAppendEntries()) {
-            long remainingMillis = HEARTBEAT_INTERVAL_MILLIS
-                    - getFollower().getLastRpcSendTime().elapsedTimeMs();
-            if (remainingMillis <= 0 || !newEntrySignal.tryAcquire(remainingMillis, TimeUnit.MILLISECONDS)) {
-                return;
+    /** An entry of this term that the leader and one follower have fsynced is committed, before Ratis notices. */
+    private void deliverCommittedEntries(List<LogEntryProto> replicatedEntries) {
+        long flushIndex = getRaftLog().getFlushIndex();
+        if (isRunning()) {
+            for (LogEntryProto entry : replicatedEntries) {
+                if (entry.getTerm() == term && entry.getIndex() <= flushIndex && entry.hasStateMachineLogEntry()) {
+                    driver.tryDeliverEntry(entry);
+                }
             }
         }
-        newEntrySignal.drainPermits();
     }
 
     /** Asks the follower to fetch the checkpoint. The next request is a heartbeat that tests whether it has. */

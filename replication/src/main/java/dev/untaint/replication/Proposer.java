@@ -1,6 +1,7 @@
 package dev.untaint.replication;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,37 +20,92 @@ import org.jspecify.annotations.Nullable;
 /**
  * Group commit for one term of leadership. Thread-safe.
  *
- * <p>Commands that arrive while an entry is in flight form the next entry. Only full entries are pipelined. Its own
- * thread submits them, because Ratis may block. After the first failure nothing more is submitted, so the committed
- * commands are a prefix of the proposed ones.
+ * <p>It has no thread. The two {@link FollowerAppender}s wait here, and the one whose turn it is under the {@link
+ * AppendSchedule} submits the queued commands as an entry, which it then sends. After the first failure nothing more
+ * is submitted, so the committed commands are a prefix of the proposed ones.
  */
 final class Proposer {
+    /** Beyond this many uncommitted entries, commands stay queued. Ratis would block on a disk that hangs. */
     private static final int MAX_ENTRIES_IN_FLIGHT = 8;
+
+    private static final int MAX_ENTRIES_PER_TURN = 2;
 
     private final long term;
     private final RaftServer.Division division;
     private final CommitStatistics statistics;
-    private final long minEntryIntervalNanos;
     private final Consumer<Throwable> failureListener;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final ReentrantLock lock = new ReentrantLock();
-    private final Condition entryReady = lock.newCondition();
     private final Condition entriesDrained = lock.newCondition();
     private final EntryEncoder encoder;
+    private final AppendSchedule schedule = new AppendSchedule(System.nanoTime());
+    /** The sender that last replicated an entry first comes first. */
+    private final List<Sender> senders = new ArrayList<>();
+
+    private long nextCallId;
     private int inFlightCount;
+    private int queuedCommandCount;
+    private boolean isSubmitting;
     private boolean isPaused;
     private boolean isStopped;
 
     /** Counts the commits of all terms. */
     record CommitStatistics(LongAdder count, LongAdder totalNanos) {}
 
+    /** One appender's side of the proposer. Only that appender's thread calls it. */
+    final class Sender {
+        private final Condition stateChanged = lock.newCondition();
+        private boolean isWaiting;
+        private long wakeNanos;
+
+        /**
+         * Returns when a request is due for the follower, which has fsynced the entries before {@code nextIndex} and
+         * got its last request at {@code lastSendNanos}. In this sender's turn, the queued commands are in the log.
+         */
+        void awaitNextRequest(long nextIndex, long lastSendNanos) throws InterruptedException {
+            long logEndIndex = division.getRaftLog().getNextIndex();
+            List<ByteString> entries;
+            lock.lock();
+            try {
+                schedule.recordAppended(logEndIndex);
+                if (schedule.recordReplicated(nextIndex)) {
+                    senders.remove(this);
+                    senders.addFirst(this);
+                }
+                entries = awaitTurn(nextIndex, lastSendNanos) ? beginTurn() : List.of();
+            } finally {
+                isWaiting = false;
+                wakeNextSender();
+                lock.unlock();
+            }
+            if (!entries.isEmpty()) {
+                submitEntries(entries);
+            }
+        }
+
+        /** Returns false if a request is due for another reason first. */
+        private boolean awaitTurn(long nextIndex, long lastSendNanos) throws InterruptedException {
+            isWaiting = true;
+            while (true) {
+                long nowNanos = System.nanoTime();
+                long requestDelayNanos = schedule.getRequestDueNanos(nextIndex, lastSendNanos) - nowNanos;
+                boolean needsTurn = isTurnNeeded() && equals(findNextSender());
+                long turnDelayNanos = needsTurn ? schedule.getTurnDueNanos() - nowNanos : Long.MAX_VALUE;
+                if (turnDelayNanos <= 0 || requestDelayNanos <= 0) {
+                    return turnDelayNanos <= 0;
+                }
+                wakeNanos = nowNanos + Math.min(turnDelayNanos, requestDelayNanos);
+                var _ = stateChanged.awaitNanos(wakeNanos - nowNanos);
+            }
+        }
+    }
+
     Proposer(long term, RaftServer.Division division, ReplicaContext context, Consumer<Throwable> failureListener) {
         this.term = term;
         this.division = division;
         this.failureListener = failureListener;
         statistics = context.statistics();
-        minEntryIntervalNanos = context.options().minEntryInterval().toNanos();
         encoder = new EntryEncoder(term);
     }
 
@@ -65,9 +121,18 @@ final class Proposer {
         return pendingBytes.get();
     }
 
+    Sender addSender() {
+        Sender sender = new Sender();
+        updateState(() -> senders.add(sender));
+        return sender;
+    }
+
     void propose(byte[] command) {
         pendingBytes.addAndGet(command.length);
-        updateState(() -> encoder.addCommand(command));
+        updateState(() -> {
+            encoder.addCommand(command);
+            queuedCommandCount++;
+        });
     }
 
     void recordApplied(List<byte[]> commands) {
@@ -101,65 +166,70 @@ final class Proposer {
         updateState(() -> isPaused = false);
     }
 
-    /** Runs until {@link #stop} or a failure. */
-    void submitEntries() {
+    private boolean canSubmit() {
+        return !isStopped
+                && !isPaused
+                && !isSubmitting
+                && encoder.getQueuedBytes() > 0
+                && inFlightCount < MAX_ENTRIES_IN_FLIGHT;
+    }
+
+    private List<ByteString> beginTurn() {
+        List<ByteString> entries = new ArrayList<>();
+        while (canSubmit() && entries.size() < MAX_ENTRIES_PER_TURN) {
+            entries.add(encoder.encodeNextEntry());
+            inFlightCount++;
+        }
+        boolean isQueueEmpty = encoder.getQueuedBytes() == 0;
+        schedule.recordTurn(System.nanoTime(), isQueueEmpty ? queuedCommandCount : 0);
+        queuedCommandCount = isQueueEmpty ? 0 : queuedCommandCount;
+        isSubmitting = !entries.isEmpty();
+        return entries;
+    }
+
+    private void submitEntries(List<ByteString> entries) {
         try {
-            long callId = 0;
-            for (ByteString entry = takeEntry(); entry != null; entry = takeEntry()) {
-                submitEntry(entry, callId++);
-                if (entry.size() < EntryEncoder.MAX_PAYLOAD_BYTES / 2) {
-                    TimeUnit.NANOSECONDS.sleep(minEntryIntervalNanos);
+            for (ByteString entry : entries) {
+                if (!submitEntry(entry)) {
+                    break;
                 }
             }
-        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            long logEndIndex = division.getRaftLog().getNextIndex();
+            updateState(() -> {
+                isSubmitting = false;
+                schedule.recordAppended(logEndIndex);
+            });
+        } catch (IOException | RuntimeException | Error e) {
             handleFailure(e);
+            updateState(() -> isSubmitting = false);
         }
     }
 
-    private @Nullable ByteString takeEntry() {
-        lock.lock();
-        try {
-            while (!isStopped && !isEntryReady()) {
-                entryReady.awaitUninterruptibly();
-            }
-            inFlightCount++;
-            return isStopped ? null : encoder.encodeNextEntry();
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    private boolean isEntryReady() {
-        if (isPaused) {
-            return false;
-        }
-        return inFlightCount == 0
-                ? encoder.getQueuedBytes() > 0
-                : inFlightCount < MAX_ENTRIES_IN_FLIGHT && encoder.getQueuedBytes() >= EntryEncoder.MAX_PAYLOAD_BYTES;
-    }
-
-    private void submitEntry(ByteString entry, long callId) throws IOException {
+    /** Returns false if the entry was refused. */
+    private boolean submitEntry(ByteString entry) throws IOException {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(division.getId())
                 .setGroupId(division.getMemberId().getGroupId())
-                .setCallId(callId)
+                .setCallId(nextCallId++)
                 .setMessage(Message.valueOf(entry))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         long startNanos = System.nanoTime();
-        // The division appends or refuses on this thread, so a refusal is handled before the next entry is taken.
-        var _ = ((RaftClientAsynchronousProtocol) division)
+        // The division appends or refuses on this thread, so a refusal is handled before the next entry is submitted.
+        return ((RaftClientAsynchronousProtocol) division)
                 .submitClientRequestAsync(request)
-                .whenComplete((reply, error) -> {
+                .handle((reply, error) -> {
                     if (error != null || !reply.isSuccess()) {
                         handleFailure(error != null ? error : reply.getException());
-                        return;
+                        return false;
                     }
                     statistics.count().increment();
                     statistics.totalNanos().add(System.nanoTime() - startNanos);
                     updateState(() -> inFlightCount--);
-                });
+                    return true;
+                })
+                .getNow(true);
     }
 
     private void handleFailure(Throwable cause) {
@@ -173,13 +243,34 @@ final class Proposer {
         lock.lock();
         try {
             update.run();
-            if (isStopped || isEntryReady()) {
-                entryReady.signal();
-            } else if (isPaused && inFlightCount == 0) {
+            if (isPaused && inFlightCount == 0) {
                 entriesDrained.signal();
             }
+            wakeNextSender();
         } finally {
             lock.unlock();
+        }
+    }
+
+    private boolean isTurnNeeded() {
+        return canSubmit() || (!isSubmitting && schedule.hasUnreplicatedEntries());
+    }
+
+    private @Nullable Sender findNextSender() {
+        for (Sender sender : senders) {
+            if (sender.isWaiting) {
+                return sender;
+            }
+        }
+        return null;
+    }
+
+    /** Wakes the sender that has the next turn, unless its wait ends by then. */
+    private void wakeNextSender() {
+        Sender sender = findNextSender();
+        if (sender != null && isTurnNeeded() && sender.wakeNanos - schedule.getTurnDueNanos() > 0) {
+            sender.wakeNanos = schedule.getTurnDueNanos();
+            sender.stateChanged.signal();
         }
     }
 }

@@ -3,7 +3,6 @@ package dev.untaint.replication;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  *     idle leader returns leadership
  * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written; each entry counts
  *     4 KiB more than its size
- * @param minEntryInterval the time to wait after an entry that is less than half full; an entry has a fixed CPU cost,
- *     so a few milliseconds may save a log node a tenth of its CPU. Nodes use zero, because each sequential write
- *     would pay the delay; set it where log nodes are short of CPU (journal/always-on-cost.md)
  * @param tls null for plain TCP
  */
 public record ReplicaOptions(
@@ -33,7 +29,6 @@ public record ReplicaOptions(
         List<InetSocketAddress> peers,
         int preferredLeader,
         long checkpointThresholdBytes,
-        Duration minEntryInterval,
         @Nullable PeerTls tls) {
     public static final int REPLICA_COUNT = 3;
     public static final long DEFAULT_CHECKPOINT_THRESHOLD_BYTES = 64L << 20;
@@ -46,12 +41,9 @@ public record ReplicaOptions(
             throw new IllegalArgumentException(
                     "checkpointThresholdBytes must be positive, got " + checkpointThresholdBytes);
         }
-        if (minEntryInterval.isNegative()) {
-            throw new IllegalArgumentException("minEntryInterval must not be negative, got " + minEntryInterval);
-        }
     }
 
-    /** Options for the lowest commit latency: {@code minEntryInterval} is zero. */
+    /** Options without TLS. */
     public ReplicaOptions(
             Path directory,
             String clusterId,
@@ -60,29 +52,12 @@ public record ReplicaOptions(
             List<InetSocketAddress> peers,
             int preferredLeader,
             long checkpointThresholdBytes) {
-        this(
-                directory,
-                clusterId,
-                groupName,
-                replica,
-                peers,
-                preferredLeader,
-                checkpointThresholdBytes,
-                Duration.ZERO,
-                null);
+        this(directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, null);
     }
 
     public ReplicaOptions withTls(@Nullable PeerTls peerTls) {
         return new ReplicaOptions(
-                directory,
-                clusterId,
-                groupName,
-                replica,
-                peers,
-                preferredLeader,
-                checkpointThresholdBytes,
-                minEntryInterval,
-                peerTls);
+                directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, peerTls);
     }
 
     UUID getGroupUuid() {

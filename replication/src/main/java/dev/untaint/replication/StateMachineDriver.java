@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -29,8 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The state machine that Ratis sees. It passes committed entries and leadership changes to the owner thread in order.
  *
- * <p>Ratis calls it on its own threads. At {@link #MAX_BACKLOG_BYTES} of entries that the owner has yet to apply, the
- * apply thread of Ratis waits. After the state machine has thrown, it gets no more entries.
+ * <p>Ratis calls it on its own threads, and on a leader an appender may deliver an entry first. At {@link
+ * #MAX_BACKLOG_BYTES} of entries that the owner has yet to apply, the apply thread of Ratis waits. After the state
+ * machine has thrown, it gets no more entries.
  */
 final class StateMachineDriver extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
@@ -47,7 +49,12 @@ final class StateMachineDriver extends BaseStateMachine {
     private final EntryDecoder decoder = new EntryDecoder();
     private final Semaphore backlogPermits = new Semaphore(MAX_BACKLOG_BYTES);
     private final CompletableFuture<RaftServer.Division> division = new CompletableFuture<>();
+    private final ReentrantLock deliveryLock = new ReentrantLock();
+    /** The last entry that was passed to the owner thread. Guarded by {@link #deliveryLock}. */
+    private long deliveredIndex;
+
     private long configurationTerm;
+    private @Nullable Proposer newestProposer;
     private volatile @Nullable Proposer proposer;
     private volatile TermIndex appliedEntry;
     private volatile boolean isStopped;
@@ -58,12 +65,34 @@ final class StateMachineDriver extends BaseStateMachine {
         this.failureListener = failureListener;
         checkpointer = new Checkpointer(context, division::join, () -> runOnOwner(this::checkpointIfDue));
         appliedEntry = context.checkpoints().getLastEntry();
+        deliveredIndex = appliedEntry.getIndex();
         setLastAppliedTermIndex(appliedEntry);
     }
 
     /** Returns the proposer of the term that the state machine leads, or null. */
     @Nullable Proposer getProposer() {
         return proposer;
+    }
+
+    /** Returns the proposer of the newest term, which is {@code term} unless that has ended. */
+    synchronized Proposer getOrCreateProposer(long term) {
+        if (newestProposer == null || newestProposer.getTerm() < term) {
+            newestProposer = new Proposer(term, division.join(), context, failureListener);
+        }
+        return newestProposer;
+    }
+
+    /** Delivers a committed {@code entry} if it is the next one, and that needs no wait. Else Ratis does so later. */
+    void tryDeliverEntry(LogEntryProto entry) {
+        if (deliveryLock.tryLock()) {
+            try {
+                if (entry.getIndex() == deliveredIndex + 1 && backlogPermits.tryAcquire(getEntryBytes(entry))) {
+                    deliverEntry(entry);
+                }
+            } finally {
+                deliveryLock.unlock();
+            }
+        }
     }
 
     long getAppliedIndex() {
@@ -133,19 +162,16 @@ final class StateMachineDriver extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        TermIndex position = TermIndex.valueOf(entry);
-        if (!isStopped) {
-            ByteString data = entry.getStateMachineLogEntry().getLogData();
-            int entryBytes = data.size() + ENTRY_OVERHEAD_BYTES;
-            backlogPermits.acquireUninterruptibly(entryBytes);
-            runOnOwner(() -> {
-                backlogPermits.release(entryBytes);
-                applyEntry(position, data);
-                checkpointer.recordEntry(entryBytes);
-                checkpointIfDue();
-            });
+        deliveryLock.lock();
+        try {
+            if (!isStopped && entry.getIndex() > deliveredIndex) {
+                backlogPermits.acquireUninterruptibly(getEntryBytes(entry));
+                deliverEntry(entry);
+            }
+        } finally {
+            deliveryLock.unlock();
         }
-        updateLastAppliedTermIndex(position);
+        updateLastAppliedTermIndex(TermIndex.valueOf(entry));
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -153,11 +179,17 @@ final class StateMachineDriver extends BaseStateMachine {
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
         configurationTerm = term;
-        runOnOwner(() -> {
-            decoder.dropIncompleteCommand();
-            appliedEntry = TermIndex.valueOf(term, index);
-            checkpointIfDue();
-        });
+        deliveryLock.lock();
+        try {
+            deliveredIndex = index;
+            runOnOwner(() -> {
+                decoder.dropIncompleteCommand();
+                appliedEntry = TermIndex.valueOf(term, index);
+                checkpointIfDue();
+            });
+        } finally {
+            deliveryLock.unlock();
+        }
     }
 
     /** Ratis calls this right after it has applied the configuration entry that begins this leader's term. */
@@ -175,6 +207,22 @@ final class StateMachineDriver extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
         failureListener.accept(cause);
+    }
+
+    private static int getEntryBytes(LogEntryProto entry) {
+        return entry.getStateMachineLogEntry().getLogData().size() + ENTRY_OVERHEAD_BYTES;
+    }
+
+    /** The caller holds {@link #deliveryLock}, and the entry's backlog permits. */
+    private void deliverEntry(LogEntryProto entry) {
+        deliveredIndex = entry.getIndex();
+        runOnOwner(() -> {
+            int entryBytes = getEntryBytes(entry);
+            backlogPermits.release(entryBytes);
+            applyEntry(TermIndex.valueOf(entry), entry.getStateMachineLogEntry().getLogData());
+            checkpointer.recordEntry(entryBytes);
+            checkpointIfDue();
+        });
     }
 
     private void applyEntry(TermIndex position, ByteString data) {
@@ -204,10 +252,9 @@ final class StateMachineDriver extends BaseStateMachine {
     }
 
     private void beginLeadership(long term) {
+        Proposer newest = getOrCreateProposer(term);
         if (Proposer.isLeaderOfTerm(division.join(), term)) {
-            Proposer created = new Proposer(term, division.join(), context, failureListener);
-            context.options().newThreadBuilder("proposer").start(created::submitEntries);
-            proposer = created;
+            proposer = newest;
             LOG.info("{}: leading term {}", context.options().groupName(), term);
             machine.onLeadershipGained(term);
         }

@@ -61,16 +61,6 @@ class RaftReplicaTest {
     }
 
     @Test
-    void minEntryIntervalSpacesSmallEntries() throws IOException {
-        group.stopAll();
-        group.setMinEntryInterval(Duration.ofMillis(200));
-        group.startAll();
-        group.awaitLeader();
-
-        assertThat(measureCommit().plus(measureCommit()).plus(measureCommit())).isGreaterThan(Duration.ofMillis(390));
-    }
-
-    @Test
     void requestedCheckpointCoversAllAppliedEntriesAndIsRestored() throws IOException {
         for (TestReplica replica : group.getReplicas()) {
             assertThat(replica.findFiles("checkpoints/.*/manifest")).isEmpty();

@@ -30,7 +30,6 @@ final class TestGroup implements AutoCloseable {
     private final Map<List<TestReplica>, TcpProxy> proxies = new HashMap<>();
     private final List<Long> acknowledgedIds = new ArrayList<>();
     private final long checkpointThresholdBytes;
-    private Duration minEntryInterval = Duration.ZERO;
     private long nextId;
 
     TestGroup(Path directory, long checkpointThresholdBytes) throws IOException {
@@ -63,10 +62,6 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Applies to replicas that start later. */
-    void setMinEntryInterval(Duration minEntryInterval) {
-        this.minEntryInterval = minEntryInterval;
-    }
-
     void start(TestReplica replica) throws IOException {
         replica.start(new ReplicaOptions(
                 replica.getDirectory(),
@@ -76,7 +71,6 @@ final class TestGroup implements AutoCloseable {
                 getPeers(replica),
                 PREFERRED_LEADER,
                 checkpointThresholdBytes,
-                minEntryInterval,
                 null));
     }
 
