@@ -42,8 +42,9 @@ public final class ClusterLayout {
     private List<NodeConfig> createNodes() {
         List<NodeConfig> nodes = new ArrayList<>();
         for (int index = 0; index < spec.logGroupCount() * NodeIds.REPLICA_COUNT; index++) {
-            String host = spec.logHosts().get(index % spec.logHosts().size());
-            nodes.add(allocator.createLogNode(index / NodeIds.REPLICA_COUNT, index % NodeIds.REPLICA_COUNT, host));
+            int group = index / NodeIds.REPLICA_COUNT;
+            int replica = index % NodeIds.REPLICA_COUNT;
+            nodes.add(allocator.createLogNode(group, replica, selectLogHost(group, replica)));
         }
         int shardId = 0;
         for (Map.Entry<String, Integer> service : spec.shardCounts().entrySet()) {
@@ -55,5 +56,14 @@ public final class ClusterLayout {
             }
         }
         return nodes;
+    }
+
+    /** Spaces the preferred leaders evenly over the hosts. A group's other replicas are on the next two. */
+    private String selectLogHost(int group, int replica) {
+        int hostCount = spec.logHosts().size();
+        int groupCount = spec.logGroupCount();
+        int leaderIndex = group * Math.clamp(hostCount, groupCount, groupCount * NodeIds.REPLICA_COUNT) / groupCount;
+        int distance = Math.floorMod(replica - NodeIds.getPreferredLeader(group), NodeIds.REPLICA_COUNT);
+        return spec.logHosts().get((leaderIndex + distance) % hostCount);
     }
 }

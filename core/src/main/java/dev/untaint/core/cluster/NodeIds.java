@@ -22,6 +22,11 @@ public final class NodeIds {
         return (logNodeId - MAX_SHARDS) / REPLICA_COUNT;
     }
 
+    /** Returns the replica that leads a log group unless it fails. */
+    public static int getPreferredLeader(int group) {
+        return group % REPLICA_COUNT;
+    }
+
     public static int getReplica(int logNodeId) {
         return (logNodeId - MAX_SHARDS) % REPLICA_COUNT;
     }

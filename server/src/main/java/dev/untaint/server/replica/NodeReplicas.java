@@ -88,7 +88,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         startReplica(
                 "log-" + config.group(),
                 LogNodeConfig::replicationPort,
-                config.group() % NodeIds.REPLICA_COUNT,
+                NodeIds.getPreferredLeader(config.group()),
                 ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES,
                 (log, workingDirectory, checkpointDirectory) -> {
                     GroupMachine machine =
