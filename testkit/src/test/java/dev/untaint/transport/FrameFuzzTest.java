@@ -27,7 +27,7 @@ class FrameFuzzTest {
         try (NodeEventLoop loop = new NodeEventLoop("fuzz")) {
             Fuzzer.fuzzDecoder(
                     random -> createFrames(cluster, random),
-                    input -> decodeFrames(new Transport(loop, () -> cluster, 0, TransportOptions.SHARD), input),
+                    input -> decodeFrames(new Transport(loop, () -> cluster, 0, TransportOptions.DEFAULT), input),
                     ProtocolViolationException.class,
                     MalformedDataException.class,
                     InvalidConfigException.class);

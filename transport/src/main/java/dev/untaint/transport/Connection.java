@@ -33,11 +33,11 @@ final class Connection extends ByteToMessageDecoder {
     private final Channel channel;
     private State state = State.HANDSHAKING;
     private @Nullable Peer peer;
-    private @Nullable Handshake remoteHandshake;
     private boolean awaitingBytes = true;
     private boolean pingSent;
     private int silentMillis;
     private int idleMillis;
+    private long lastUseSequence;
     private long callMessageCount;
     private InboundRings.@Nullable Ring inboundRing;
     private @Nullable OutboundRing outboundRing;
@@ -53,13 +53,20 @@ final class Connection extends ByteToMessageDecoder {
         return state == State.OPEN;
     }
 
-    /** Returns the peer's handshake, or null before the connection has opened. */
-    @Nullable Handshake getRemoteHandshake() {
-        return remoteHandshake;
+    boolean isHandshaking() {
+        return state == State.HANDSHAKING;
+    }
+
+    boolean isDraining() {
+        return state == State.DRAINING;
     }
 
     int getIdleMillis() {
         return idleMillis;
+    }
+
+    long getLastUseSequence() {
+        return lastUseSequence;
     }
 
     long getUnwrittenBytes() {
@@ -67,10 +74,11 @@ final class Connection extends ByteToMessageDecoder {
         return buffer == null ? 0 : buffer.totalPendingWriteBytes();
     }
 
-    void open(Peer owner, Handshake handshake) {
+    void open(Peer owner) {
         peer = owner;
-        remoteHandshake = handshake;
         state = State.OPEN;
+        recordUse();
+        transport.getConnections().enforceHardLimit();
     }
 
     void writeHandshake(int receiverNodeId) {
@@ -78,7 +86,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     void writeMessages(ByteBuf frames) {
-        idleMillis = 0;
+        recordUse();
         awaitingBytes = true;
         channel.writeAndFlush(frames, channel.voidPromise());
     }
@@ -88,7 +96,7 @@ final class Connection extends ByteToMessageDecoder {
         if (!isOpen() || outboundRing == null || !outboundRing.tryWrite(message, length)) {
             return false;
         }
-        idleMillis = 0;
+        recordUse();
         awaitingBytes = true;
         return true;
     }
@@ -132,8 +140,6 @@ final class Connection extends ByteToMessageDecoder {
         } else if (isOpen() && !pingSent && silentMillis > options.silenceTimeoutMillis() / 4) {
             pingSent = true;
             writeControlFrame(FrameType.PING);
-        } else if (idleMillis > options.idleTimeoutMillis()) {
-            drain();
         }
     }
 
@@ -232,7 +238,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private Message deliverMessage(byte[] message) {
-        idleMillis = 0;
+        recordUse();
         return transport.deliver(Objects.requireNonNull(peer).getNodeId(), message);
     }
 
@@ -267,6 +273,11 @@ final class Connection extends ByteToMessageDecoder {
             outboundRing.close();
             outboundRing = null;
         }
+    }
+
+    private void recordUse() {
+        idleMillis = 0;
+        lastUseSequence = transport.getConnections().nextUseSequence();
     }
 
     private void resetSilence() {

@@ -28,12 +28,11 @@ public final class NodeHost implements AutoCloseable {
     /** Creates the host of {@code node}, which follows changes of addresses in {@code clusterFile}. */
     public NodeHost(Path clusterFile, NodeConfig node, int backgroundParallelism) {
         boolean isLogNode = NodeIds.isLogNode(node.getNodeId());
-        TransportOptions options = isLogNode ? TransportOptions.LOG_NODE : TransportOptions.SHARD;
         watcher = ClusterFileWatcher.start(clusterFile, changed -> {});
         // A log node is not paced: each link of a taint chain that crosses groups would pay the delay.
         loop = new NodeEventLoop(node.name(), isLogNode ? 0 : MAX_TURN_INTERVAL_MICROS);
         background = new BackgroundPool(loop, backgroundParallelism);
-        transport = new Transport(loop, watcher::getCurrent, node.getNodeId(), options);
+        transport = new Transport(loop, watcher::getCurrent, node.getNodeId(), TransportOptions.DEFAULT);
         environment = new Environment(new SystemClock(loop), transport, background, new SplittableRandom(createSeed()));
     }
 

@@ -21,9 +21,17 @@ final class Peer {
     private static final int MAX_BACKOFF_MILLIS = 160;
     private static final int INITIAL_BUFFER_BYTES = 1_024;
 
+    private record Successor(Connection inbound, Handshake handshake) {}
+
     private final Transport transport;
     private final int nodeId;
     private @Nullable Connection connection;
+    /** That of the newest connection, even if it is closed. The peer has abandoned every attempt before it. */
+    private @Nullable Handshake lastHandshake;
+
+    /** An inbound connection that waits until {@link #connection} has drained. */
+    private @Nullable Successor successor;
+
     private @Nullable ByteBuf frames;
     private boolean flushRequested;
     /** True during the backoff and the address lookup that precede a connect. */
@@ -71,32 +79,44 @@ final class Peer {
         if (connection != null) {
             connection.flushRing();
         }
-        ByteBuf buffer = frames;
-        if (buffer == null) {
+        if (frames == null) {
             return;
         }
         if (connection == null) {
             scheduleConnect();
         } else if (connection.isOpen()) {
+            writeFrames(connection);
+        }
+    }
+
+    private void writeFrames(Connection open) {
+        ByteBuf buffer = frames;
+        if (buffer != null) {
             frames = null;
-            connection.writeMessages(buffer);
+            open.writeMessages(buffer);
         }
     }
 
     void onInboundHandshake(Connection inbound, Handshake handshake) {
+        Handshake previous = lastHandshake;
+        if (previous != null && handshake.precedes(previous)) {
+            inbound.discard();
+            return;
+        }
         Connection existing = connection;
         if (existing != null) {
-            Handshake existingHandshake = existing.getRemoteHandshake();
-            if (existingHandshake == null && transport.getNodeId() < nodeId) {
+            boolean isHandshaking = existing.isHandshaking();
+            if (isHandshaking && transport.getNodeId() < nodeId) {
                 // The peer closes the inbound connection when our own handshake arrives.
                 return;
             }
-            if (existingHandshake != null && handshake.precedes(existingHandshake)) {
-                inbound.discard();
+            if (existing.isDraining() && previous != null && previous.precedes(handshake)) {
+                // The peer has reconnected after our goodbye, and its last messages have yet to be read.
+                successor = new Successor(inbound, handshake);
                 return;
             }
             existing.discard();
-            if (existingHandshake != null) {
+            if (!isHandshaking) {
                 onConnectionLost("replaced by the peer");
             }
         }
@@ -105,20 +125,33 @@ final class Peer {
     }
 
     void adopt(Connection opened, Handshake handshake) {
-        opened.open(this, handshake);
+        opened.open(this);
+        lastHandshake = handshake;
         connection = opened;
+        successor = null;
         backoffMillis = 0;
-        requestFlush();
+        // At once, so that frames are written even if a goodbye follows the handshake in the same read.
+        writeFrames(opened);
     }
 
     void onConnectionDrained() {
         connection = null;
-        requestFlush();
+        Successor next = successor;
+        successor = null;
+        if (next != null && next.inbound.isHandshaking()) {
+            onInboundHandshake(next.inbound, next.handshake);
+        } else {
+            requestFlush();
+        }
     }
 
     void onConnectionLost(String reason) {
         LOG.debug("No connection from node {} to node {}: {}", transport.getNodeId(), nodeId, reason);
         connection = null;
+        if (successor != null) {
+            successor.inbound.discard();
+            successor = null;
+        }
         backoffMillis = Math.clamp(2L * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         releaseFrames();
         transport.reportLoss(nodeId);

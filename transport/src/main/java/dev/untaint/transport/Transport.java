@@ -16,10 +16,7 @@ import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -49,7 +46,7 @@ public final class Transport implements Network, AutoCloseable {
     private final TransportOptions options;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
-    private final Set<Connection> connections = new HashSet<>();
+    private final ConnectionTable connections;
     private final ArrayDeque<Peer> unflushedPeers = new ArrayDeque<>();
     private final Runnable flushTask = this::flush;
     private final InboundRings inboundRings = new InboundRings();
@@ -68,6 +65,7 @@ public final class Transport implements Network, AutoCloseable {
         this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
+        connections = new ConnectionTable(options.connectionLimits());
     }
 
     /**
@@ -88,7 +86,7 @@ public final class Transport implements Network, AutoCloseable {
         running = new Running(
                 security == null ? listener : new AuthorizingListener(listener, clusterFile, nodeId),
                 servers,
-                loop.scheduleRepeatedly(tickMillis, () -> tick(tickMillis)));
+                loop.scheduleRepeatedly(tickMillis, () -> connections.tick(tickMillis)));
     }
 
     @Override
@@ -128,7 +126,7 @@ public final class Transport implements Network, AutoCloseable {
             flush();
             running = null;
             stopped.ticker().cancel(false);
-            List.copyOf(connections).forEach(Connection::discard);
+            connections.discardAll();
             peers.values().forEach(Peer::releaseFrames);
             inboundRings.close();
         });
@@ -147,8 +145,8 @@ public final class Transport implements Network, AutoCloseable {
         return options;
     }
 
-    int getConnectionCount() {
-        return connections.size();
+    ConnectionTable getConnections() {
+        return connections;
     }
 
     InboundRings getInboundRings() {
@@ -182,15 +180,13 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     Connection addConnection(Channel channel, @Nullable Peer peer) {
-        if (connections.size() >= options.maxConnections()) {
-            connections.stream()
-                    .filter(Connection::isOpen)
-                    .max(Comparator.comparingInt(Connection::getIdleMillis))
-                    .ifPresent(Connection::drain);
-        }
         Connection connection = new Connection(this, channel, peer);
         connections.add(connection);
-        channel.closeFuture().addListener(closed -> connections.remove(connection));
+        updateAccepting();
+        channel.closeFuture().addListener(closed -> {
+            connections.remove(connection);
+            updateAccepting();
+        });
         if (security != null) {
             security.addHandler(channel, peer != null);
         }
@@ -273,10 +269,18 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (running == null || connections.size() >= 2 * options.maxConnections()) {
+        if (running == null) {
             channel.close();
         } else {
             addConnection(channel, null);
+        }
+    }
+
+    /** Connects that are not accepted wait in the kernel's backlog. Closing them would fail the peers' calls. */
+    private void updateAccepting() {
+        Running current = running;
+        if (current != null) {
+            current.servers().forEach(server -> server.config().setAutoRead(connections.canAccept()));
         }
     }
 
@@ -284,10 +288,6 @@ public final class Transport implements Network, AutoCloseable {
         for (Peer peer = unflushedPeers.poll(); peer != null; peer = unflushedPeers.poll()) {
             peer.flush();
         }
-    }
-
-    private void tick(int elapsedMillis) {
-        List.copyOf(connections).forEach(connection -> connection.tick(elapsedMillis));
     }
 
     private record Running(TransportListener listener, List<Channel> servers, Future<?> ticker) {}

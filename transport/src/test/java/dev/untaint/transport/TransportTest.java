@@ -16,6 +16,7 @@ import dev.untaint.core.record.TraceId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -24,6 +25,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -52,8 +55,8 @@ class TransportTest {
 
     @RepeatedTest(10)
     void deliversInOrderOverOneConnectionWhenBothNodesConnectAtOnce() {
-        TestNode first = startNode(0, TransportOptions.SHARD);
-        TestNode second = startNode(1, TransportOptions.SHARD);
+        TestNode first = startNode(0, TransportOptions.DEFAULT);
+        TestNode second = startNode(1, TransportOptions.DEFAULT);
 
         for (long id = 0; id < 1_000; id++) {
             first.send(1, id, 0);
@@ -70,8 +73,8 @@ class TransportTest {
 
     @Test
     void deliversToItselfAndCarriesLargeMessages() {
-        TestNode sender = startNode(0, TransportOptions.SHARD);
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode sender = startNode(0, TransportOptions.DEFAULT);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
 
         sender.send(0, 1, 0);
         sender.send(1, 2, 20 << 20);
@@ -81,11 +84,11 @@ class TransportTest {
 
     @Test
     void reportsFailedConnectAndDisconnectThenReconnectsAtNewAddress() {
-        TestNode sender = startNode(0, TransportOptions.SHARD);
+        TestNode sender = startNode(0, TransportOptions.DEFAULT);
         sender.send(1, 1, 0);
         await().until(() -> sender.lostPeers.remove(1));
 
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
         sender.send(1, 2, 0);
         await().until(() -> !receiver.receivedIds.isEmpty());
         assertThat(receiver.receivedIds).containsExactly(2L);
@@ -95,15 +98,15 @@ class TransportTest {
         await().until(() -> sender.lostPeers.remove(1));
 
         cluster = createCluster("cluster-a", findFreePorts(ports.length));
-        TestNode replacement = startNode(1, TransportOptions.SHARD);
+        TestNode replacement = startNode(1, TransportOptions.DEFAULT);
         sender.send(1, 3, 0);
         await().until(() -> replacement.receivedIds.contains(3L));
     }
 
     @Test
     void reportsSilentPeer() {
-        TestNode sender = startNode(0, new TransportOptions(8, 1 << 20, 1 << 20, 1_000, 60_000));
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode sender = startNode(0, new TransportOptions(ConnectionLimits.DEFAULT, 1 << 20, 1 << 20, 1_000));
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
         sender.send(1, 1, 0);
         await().until(() -> receiver.receivedIds.contains(1L));
         Semaphore resume = new Semaphore(0);
@@ -119,9 +122,9 @@ class TransportTest {
 
     @Test
     void closesIdleAndSurplusConnectionsWithoutReportingLoss() {
-        TestNode sender = startNode(0, new TransportOptions(1, 1 << 20, 1 << 20, 4_000, 1_000));
+        TestNode sender = startNode(0, createOptions(new ConnectionLimits(1, 1, 1_000, 1_000)));
         for (int nodeId = 1; nodeId < PEER_COUNT; nodeId++) {
-            TestNode receiver = startNode(nodeId, TransportOptions.SHARD);
+            TestNode receiver = startNode(nodeId, TransportOptions.DEFAULT);
             sender.send(nodeId, 7, 0);
             await().until(() -> receiver.receivedIds.contains(7L) && sender.getConnectionCount() <= 1);
         }
@@ -131,9 +134,70 @@ class TransportTest {
     }
 
     @Test
+    void keepsActiveConnectionsBeyondTheSoftLimitAndClosesIdleOnes() {
+        TestNode hub = startNode(0, createOptions(new ConnectionLimits(1, 8, 600_000, 3_000)));
+        List<TestNode> callers = startCallers();
+
+        await().atMost(Duration.ofSeconds(30)).during(Duration.ofSeconds(4)).until(() -> {
+            callers.forEach(caller -> caller.send(0, 1, 0));
+            return hub.getConnectionCount() == callers.size();
+        });
+
+        await().atMost(Duration.ofSeconds(30)).during(Duration.ofSeconds(1)).until(() -> hub.getConnectionCount() == 1);
+        assertThat(startedNodes).allSatisfy(node -> assertThat(node.lostPeers).isEmpty());
+    }
+
+    @RepeatedTest(5)
+    void losesNoMessageWithMoreActivePeersThanTheHardLimit() {
+        TestNode hub = startNode(0, createOptions(new ConnectionLimits(2, 2, 60_000, 60_000)));
+        List<TestNode> callers = startCallers();
+
+        for (long round = 1; round <= 50; round++) {
+            for (int index = 0; index < callers.size(); index++) {
+                callers.get(index).send(0, round, 0);
+                hub.send(index + 1, round, 0);
+            }
+            long expectedCount = round;
+            await().pollInterval(Duration.ofMillis(1))
+                    .until(() -> hub.receivedIds.size() == expectedCount * callers.size()
+                            && callers.stream().allMatch(caller -> caller.receivedIds.size() == expectedCount));
+        }
+
+        await().until(() -> hub.getConnectionCount() <= 2);
+        assertThat(startedNodes).allSatisfy(node -> assertThat(node.lostPeers).isEmpty());
+    }
+
+    @Test
+    void readsADrainingConnectionToItsEndBeforeItAdoptsTheNextOne() throws IOException {
+        TestNode receiver = startNode(1, createOptions(new ConnectionLimits(8, 8, 0, 0)));
+        int port = cluster.getNode(1).port();
+        try (Socket first = new Socket(LOOPBACK, port);
+                Socket second = new Socket(LOOPBACK, port)) {
+            writeFrame(first, new Handshake("cluster-a", 2, 1, 7, 1).toFrame());
+            assertThat(readFrameType(first)).isEqualTo(FrameType.HANDSHAKE);
+            assertThat(readFrameType(first)).isEqualTo(FrameType.GOODBYE);
+
+            writeFrame(second, new Handshake("cluster-a", 2, 1, 7, 2).toFrame());
+            await().during(Duration.ofMillis(200))
+                    .until(() -> second.getInputStream().available() == 0);
+            byte[] message = Message.CODEC.encode(new Fetch(5, 0, new byte[0]));
+            writeFrame(
+                    first,
+                    FrameType.MESSAGE
+                            .writeHeader(Unpooled.buffer(), message.length)
+                            .writeBytes(message));
+            writeFrame(first, FrameType.GOODBYE.writeHeader(Unpooled.buffer(), 0));
+
+            assertThat(readFrameType(second)).isEqualTo(FrameType.HANDSHAKE);
+            assertThat(receiver.receivedIds).containsExactly(5L);
+            assertThat(receiver.lostPeers).isEmpty();
+        }
+    }
+
+    @Test
     void dropsAndReportsMessagesBeyondTheLimits() {
-        TestNode sender = startNode(0, new TransportOptions(8, 2_000, 2_500, 4_000, 60_000));
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode sender = startNode(0, new TransportOptions(ConnectionLimits.DEFAULT, 2_000, 2_500, 4_000));
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
 
         sender.loop.run(() -> {
             sender.transport.send(1, new Fetch(0, 0, new byte[2_001]));
@@ -146,8 +210,8 @@ class TransportTest {
 
     @Test
     void refusesNodeOfAnotherCluster() {
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
-        TestNode foreigner = new TestNode(() -> createCluster("cluster-b", ports), 0, TransportOptions.SHARD);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
+        TestNode foreigner = new TestNode(() -> createCluster("cluster-b", ports), 0, TransportOptions.DEFAULT);
         startedNodes.add(foreigner);
 
         foreigner.send(1, 1, 0);
@@ -158,7 +222,7 @@ class TransportTest {
 
     @Test
     void closesConnectionOnMalformedFramesAndKeepsServing() throws IOException {
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 200; round++) {
             byte[] payload = new byte[random.nextInt(64)];
@@ -174,7 +238,7 @@ class TransportTest {
             }
         }
 
-        startNode(0, TransportOptions.SHARD).send(1, 5, 0);
+        startNode(0, TransportOptions.DEFAULT).send(1, 5, 0);
         await().until(() -> receiver.receivedIds.contains(5L));
     }
 
@@ -183,13 +247,13 @@ class TransportTest {
         Settings settings = Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true));
         String clusterId = "cluster-" + ports[0];
         cluster = createCluster(clusterId, ports, settings);
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
         // The sender's file names a TCP port on which the receiver does not listen.
         int[] senderPorts = ports.clone();
         senderPorts[1] = ports[2];
         senderPorts[2] = ports[1];
         cluster = createCluster(clusterId, senderPorts, settings);
-        TestNode sender = startNode(0, TransportOptions.SHARD);
+        TestNode sender = startNode(0, TransportOptions.DEFAULT);
 
         sender.send(1, 7, 1 << 20);
         await().until(() -> receiver.receivedIds.contains(7L));
@@ -263,7 +327,7 @@ class TransportTest {
 
     @Test
     void namesPortThatIsInUse() {
-        startNode(0, TransportOptions.SHARD);
+        startNode(0, TransportOptions.DEFAULT);
         try (NodeEventLoop loop = new NodeEventLoop("second")) {
             assertThatThrownBy(() -> loop.listen(cluster.getAddress(0), channel -> {}))
                     .hasMessageStartingWith("cannot listen on 127.0.0.1:" + ports[0]);
@@ -274,8 +338,8 @@ class TransportTest {
     private List<TestNode> startNodesWithRing() {
         Settings settings = Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true));
         cluster = createCluster("cluster-" + ports[0], ports, settings);
-        TestNode sender = startNode(0, TransportOptions.SHARD);
-        TestNode receiver = startNode(1, TransportOptions.SHARD);
+        TestNode sender = startNode(0, TransportOptions.DEFAULT);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
         for (long id = 0; id < 100; id++) {
             sender.sendCall(1, id, 0);
         }
@@ -289,6 +353,29 @@ class TransportTest {
                 .filter(fileId -> SharedFiles.getProcessId(fileId)
                         == ProcessHandle.current().pid())
                 .count();
+    }
+
+    private static TransportOptions createOptions(ConnectionLimits limits) {
+        return new TransportOptions(limits, 1 << 20, 1 << 20, 4_000);
+    }
+
+    private static void writeFrame(Socket socket, ByteBuf frame) throws IOException {
+        socket.getOutputStream().write(ByteBufUtil.getBytes(frame));
+    }
+
+    private static FrameType readFrameType(Socket socket) throws IOException {
+        socket.setSoTimeout(10_000);
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        int payloadBytes = input.readInt();
+        FrameType type = FrameType.decode(input.readByte());
+        input.skipNBytes(payloadBytes);
+        return type;
+    }
+
+    private List<TestNode> startCallers() {
+        return IntStream.range(1, PEER_COUNT)
+                .mapToObj(nodeId -> startNode(nodeId, TransportOptions.DEFAULT))
+                .toList();
     }
 
     private TestNode startNode(int nodeId, TransportOptions options) {
@@ -374,7 +461,7 @@ class TransportTest {
         }
 
         int getConnectionCount() {
-            return loop.call(transport::getConnectionCount);
+            return loop.call(transport.getConnections()::getCount);
         }
 
         void close() {
