@@ -20,6 +20,10 @@ public final class BackgroundPool implements Background, AutoCloseable {
     /** Live traffic then keeps most of a saturated machine. 1 disables pacing: see journal/repair-pacing.md. */
     private static final int CORES_PER_PACED_THREAD = Integer.getInteger("untaint.tracer.coresPerPacedThread", 8);
 
+    /** A sample takes about 30 microseconds, which is too long for every phase. */
+    private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
+
+    private final ThreadLocal<ThreadTimes> lastThreadTimes = ThreadLocal.withInitial(ThreadTimes::read);
     private final Executor owner;
     private final ThreadLimit threadLimit;
     private final ForkJoinPool pool;
@@ -48,7 +52,6 @@ public final class BackgroundPool implements Background, AutoCloseable {
         AtomicInteger nextIndex = new AtomicInteger();
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         Runnable worker = () -> {
-            ThreadTimes start = ThreadTimes.read();
             for (int index = nextIndex.getAndIncrement(); index < count; index = nextIndex.getAndIncrement()) {
                 try {
                     task.accept(index);
@@ -57,8 +60,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
                     nextIndex.set(count);
                 }
             }
-            ThreadTimes end = ThreadTimes.read();
-            threadLimit.record(end.runNanos() - start.runNanos(), end.waitNanos() - start.waitNanos());
+            sampleThreadTimes();
         };
         ForkJoinTask.invokeAll(Stream.generate(() -> ForkJoinTask.adapt(worker))
                 .limit(Math.clamp(count, 1, threadLimit.getCount()))
@@ -73,6 +75,15 @@ public final class BackgroundPool implements Background, AutoCloseable {
     @Override
     public void close() {
         pool.close();
+    }
+
+    private void sampleThreadTimes() {
+        ThreadTimes previous = lastThreadTimes.get();
+        if (System.nanoTime() - previous.sampleNanos() >= SAMPLE_INTERVAL_NANOS) {
+            ThreadTimes current = ThreadTimes.read();
+            threadLimit.record(current.runNanos() - previous.runNanos(), current.waitNanos() - previous.waitNanos());
+            lastThreadTimes.set(current);
+        }
     }
 
     private static <T> Runnable runTask(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
