@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * that the repair never touches, and on dirty fields. The property {@code older} adds that many commands on untouched
  * fields before the attack. The property {@code profile}, such as {@code full}, selects a {@link TamberloHistory}
  * instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored. With {@code warmUp=true}, a {@link WarmUpTrace} of
- * the first group precedes the runs.
+ * the first group precedes the runs. {@code budgetMib} limits the memory of each tracer.
  */
 public final class TracerBenchmark {
     private static final int FIRST_THREAD_ARGUMENT = 4;

@@ -45,6 +45,8 @@ final class TracerGroup implements AutoCloseable {
         }
     }
 
+    private static final long BUDGET_MIB = Long.getLong("budgetMib", Integer.MAX_VALUE);
+
     final Tracer tracer;
     final Histogram callMicros = new Histogram(2);
     volatile long endOffset;
@@ -67,7 +69,7 @@ final class TracerGroup implements AutoCloseable {
         this.groups = groups;
         this.round = round;
         pool = new BackgroundPool(Runnable::run, threadCount);
-        tracer = new Tracer(job, history, topology, pool, new MemoryBudget(Long.MAX_VALUE).createReservation());
+        tracer = new Tracer(job, history, topology, pool, new MemoryBudget(BUDGET_MIB << 20).createReservation());
         shardIds = topology.getShards().stream()
                 .filter(shard -> shard.group() == group)
                 .map(ShardInfo::id)

@@ -72,6 +72,7 @@ final class EventBlock {
 
     private @Nullable Value firstBefore;
     private int size;
+    private boolean evicted;
 
     EventBlock(long fromOffset, int capacity) {
         this.fromOffset = fromOffset;
@@ -153,6 +154,32 @@ final class EventBlock {
     /** Returns whether the payloads are so large that the block should take no further record. */
     boolean isOversized() {
         return payloads != null && payloads.size() >= MAX_PAYLOAD_BYTES;
+    }
+
+    /** An evicted block cannot be folded or changed. It must be loaded again instead. */
+    boolean isEvicted() {
+        return evicted;
+    }
+
+    /** Returns a copy of a folded block with its result and summary, and no events but surviving operations. */
+    EventBlock createEvictedCopy() {
+        EventBlock copy = new EventBlock(fromOffset, 0);
+        copy.toOffset = toOffset;
+        copy.lastShardId = lastShardId;
+        copy.lastWritePosition = lastWritePosition;
+        copy.entry = entry;
+        copy.exit = exit;
+        copy.summary = getSummary();
+        copy.firstBefore = firstBefore;
+        copy.evicted = true;
+        for (int index = 0; index < size; index++) {
+            if (isSurvivingOperation(index)) {
+                ByteWriter payload = copy.addPayloadEvent(
+                        getOffset(index), getRequestId(index), FoldState.SURVIVES, Kind.APPLY, Value.ABSENT);
+                CALL_CODEC.write(payload, getOperationCall(index));
+            }
+        }
+        return copy;
     }
 
     void invalidate() {

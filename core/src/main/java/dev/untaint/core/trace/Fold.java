@@ -117,6 +117,10 @@ final class Fold {
             }
             EventBlock block = timeline.blocks.get(timeline.resumeIndex);
             if (!reuseBlock(timeline.name, block, state)) {
+                if (block.isEvicted()) {
+                    timeline.discardBlock(timeline.resumeIndex);
+                    continue;
+                }
                 long suspendedOffset = foldBlock(timeline.name, block, state);
                 if (suspendedOffset != COMPLETE) {
                     return suspendedOffset;

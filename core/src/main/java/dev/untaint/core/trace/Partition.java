@@ -99,7 +99,9 @@ final class Partition implements MemberWrites.Visitor {
         } else if (!counters.addWrite(row, offset, delta) && row < firstNewRow) {
             Timeline timeline = timelines.get(row);
             if (timeline != null) {
+                timelineBytes -= timeline.getAllocatedBytes();
                 timeline.removeStep(offset, cleanOffset);
+                timelineBytes += timeline.getAllocatedBytes();
             }
             queue.add(row, offset);
         }
@@ -153,6 +155,14 @@ final class Partition implements MemberWrites.Visitor {
         timelineBytes -= timeline.getAllocatedBytes();
         timeline.insertBlocks(blocks, recordCount);
         timelineBytes += timeline.getAllocatedBytes();
+    }
+
+    void evictEvents() {
+        timelineBytes = 0;
+        for (Timeline timeline : timelines.values()) {
+            timeline.evictEvents();
+            timelineBytes += timeline.getAllocatedBytes();
+        }
     }
 
     long getAllocatedBytes() {

@@ -127,6 +127,14 @@ final class Partitions {
         return lastSweepWork;
     }
 
+    /** Frees most events of the retained timelines. A block that changes later is read from the history again. */
+    void evictEvents() {
+        workers.runTasks(
+                partitions.size(),
+                Long.MAX_VALUE,
+                index -> partitions.get(index).evictEvents());
+    }
+
     long getAllocatedBytes() {
         long byteCount = 0;
         for (Partition partition : partitions) {

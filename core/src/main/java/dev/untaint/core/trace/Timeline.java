@@ -41,11 +41,30 @@ final class Timeline {
         if (blockIndex < blocks.size() && blocks.get(blockIndex).fromOffset <= offset) {
             EventBlock block = blocks.get(blockIndex);
             int index = block.findIndex(offset);
-            if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
+            if (block.isEvicted()) {
+                discardBlock(blockIndex);
+            } else if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
                 block.removeStep(index);
                 resumeIndex = Math.min(resumeIndex, blockIndex);
             }
         }
+    }
+
+    /** Frees the events of the folded blocks but the last, which the tail of the history extends. */
+    void evictEvents() {
+        for (int index = 0; index < resumeIndex - 1; index++) {
+            EventBlock block = blocks.get(index);
+            if (!block.isEvicted()) {
+                blocks.set(index, block.createEvictedCopy());
+                allocatedBytes += blocks.get(index).getAllocatedBytes() - block.getAllocatedBytes();
+            }
+        }
+    }
+
+    /** Replaces a block with a gap. */
+    void discardBlock(int blockIndex) {
+        allocatedBytes -= blocks.remove(blockIndex).getAllocatedBytes();
+        resumeIndex = Math.min(resumeIndex, blockIndex);
     }
 
     /** Returns the offset up to which the timeline is folded. */
@@ -79,7 +98,7 @@ final class Timeline {
         int blockEvents = Math.clamp(recordCount / MIN_BLOCK_EVENTS, MIN_BLOCK_EVENTS, MAX_BLOCK_EVENTS);
         int blockIndex = resumeIndex;
         EventBlock block;
-        if (resumeIndex > 0 && (offsets.isEmpty() || hasRoom(blocks.get(resumeIndex - 1), blockEvents))) {
+        if (resumeIndex > 0 && hasRoom(blocks.get(resumeIndex - 1), blockEvents, offsets.size())) {
             block = blocks.get(--resumeIndex);
             allocatedBytes -= block.getAllocatedBytes();
             block.invalidate();
@@ -155,8 +174,8 @@ final class Timeline {
         return getResumeOffset();
     }
 
-    private static boolean hasRoom(EventBlock block, int blockEvents) {
-        return block.size() < blockEvents && !block.isOversized();
+    private static boolean hasRoom(EventBlock block, int blockEvents, int recordCount) {
+        return !block.isEvicted() && (recordCount == 0 || (block.size() < blockEvents && !block.isOversized()));
     }
 
     private void closeBlock(EventBlock block, long toOffset) {

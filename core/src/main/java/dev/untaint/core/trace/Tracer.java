@@ -34,6 +34,12 @@ public final class Tracer {
     /** A group that finds most members also loads them all, so it must find many between two rounds of loading. */
     private static final int ACCEPTED_PER_THREAD = 16_384;
 
+    /** Eviction costs reads, so it starts only when less than this fraction of the memory budget is left. */
+    private static final int EVICTION_MARGIN_DIVISOR = 8;
+
+    /** It is repeated after each growth by this fraction of the budget. */
+    private static final int EVICTIONS_PER_BUDGET = 32;
+
     final TraceContext context;
     final Partitions partitions;
     final Feeds feeds;
@@ -47,6 +53,8 @@ public final class Tracer {
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
 
     private String refusal;
+    /** The memory that was left after the last eviction. */
+    private long evictionBytes;
 
     /**
      * Creates a tracer that refuses a closure for which the budget of {@code memory} has no room. A frozen job is never
@@ -137,7 +145,14 @@ public final class Tracer {
     /** Returns the refusal for a lack of memory, or an empty string. */
     private String reserveMemory() {
         long byteCount = getAllocatedBytes();
-        return Refusals.checkMemory(context.members, byteCount, memory.resize(byteCount), memory.getMaxBytes());
+        long maxBytes = memory.getMaxBytes();
+        if (byteCount + memory.resize(byteCount) > maxBytes - maxBytes / EVICTION_MARGIN_DIVISOR
+                && byteCount - evictionBytes > maxBytes / EVICTIONS_PER_BUDGET) {
+            partitions.evictEvents();
+            byteCount = getAllocatedBytes();
+            evictionBytes = byteCount;
+        }
+        return Refusals.checkMemory(context.members, byteCount, memory.resize(byteCount), maxBytes);
     }
 
     private boolean isIdle(TraceInput input) {

@@ -24,6 +24,8 @@ final class TestRun {
     final AtomicLong accessCount = new AtomicLong();
     final List<Group> groups = new ArrayList<>();
     boolean feedsEnabled = true;
+    /** Evicts events after each call, as a tracer does that is short of memory. */
+    boolean evictsEvents;
 
     private final TestCluster cluster;
     private final Selector selector;
@@ -54,6 +56,9 @@ final class TestRun {
         void advance(List<MemberBatch> batches, List<Integer> readyFeeds) {
             output = tracer.advance(
                     new TraceInput(endOffset, repairEndOffset, batches, List.copyOf(restartedFeeds), readyFeeds));
+            if (evictsEvents) {
+                tracer.partitions.evictEvents();
+            }
             restartedFeeds.clear();
             members.addAll(output.added());
             groups.stream().filter(other -> !other.equals(this)).forEach(other -> other.inbox.addAll(output.found()));

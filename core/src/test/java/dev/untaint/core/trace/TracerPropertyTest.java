@@ -67,6 +67,7 @@ class TracerPropertyTest {
         List<String> results = new ArrayList<>();
         for (int repairCount = 1 + random.nextInt(3); repairCount > 0; repairCount--) {
             TestRun run = TestRun.create(cluster, workload.drawSelector(), background);
+            run.evictsEvents = seed % 2 == 1;
             for (int call = random.nextInt(40); call > 0; call--) {
                 run.advanceRandomly(random);
                 workload.runSteps(random.nextInt(stepCount / 40 + 2));

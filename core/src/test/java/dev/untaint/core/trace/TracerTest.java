@@ -250,10 +250,25 @@ class TracerTest {
     @Test
     void largeValuesExceedTheMemoryBudgetByLittle() {
         Value large = new Value.Bytes(new byte[64 << 10]);
-        IntStream.range(0, 1_000).forEach(_ -> runAttack(step -> step.put("document", large)));
+        IntStream.range(0, 1_000).forEach(index -> {
+            runUser(step -> step.put("document" + index, large));
+            runAttack(step -> step.set("document" + index, 1));
+        });
         TestRun run = traceLimited(cluster.selectPrincipal(ATTACKER), 0, Long.MAX_VALUE, 1 << 20);
         assertThat(run.getOutput().refusal()).contains("memory budget");
         assertThat(run.groups.getFirst().tracer.getAllocatedBytes()).isLessThan(16 << 20);
+    }
+
+    @Test
+    void timelineBeyondTheMemoryBudgetIsEvicted() {
+        int addCount = 200_000;
+        runAttack(step -> step.set("total", 5));
+        IntStream.range(0, addCount).forEach(_ -> runUser(step -> step.add("total", 1)));
+        TestRun run = traceLimited(cluster.selectPrincipal(ATTACKER), 0, Long.MAX_VALUE, addCount * 16L);
+        assertThat(run.getOutput().refusal()).isEmpty();
+        assertThat(run.getFeed(0).getCompensations())
+                .extracting(FeedItem.Compensation::base)
+                .containsExactly(new Value.Int(addCount));
     }
 
     @Test
