@@ -134,6 +134,9 @@ class BadInputTest {
         assertRefused(400, () -> admin.createRepair(new Selector(null, null, null, null, null), true));
         assertRefused(400, () -> admin.createRepair(Selector.ofRequestIds(List.of("not a request id")), true));
         assertRefused(404, () -> admin.getRepair("987654"));
+        assertRefused(400, () -> admin.get("/v1/history/page?from_offset=0&to_offset=0"));
+        assertRefused(400, () -> admin.get("/v1/history/page?group=0&to_offset=0"));
+        assertRefused(400, () -> admin.get("/v1/history/page?group=0&from_offset=0&to_offset=999999999"));
         try (AdminClient stranger =
                 new AdminClient(script.cluster().getClusterFile().getAdminUrls(), "wrong", Duration.ZERO)) {
             assertRefused(401, () -> stranger.createRepair(Selector.ofPrincipal("owner"), true));
