@@ -185,7 +185,10 @@ final class Feeds {
                 effectItems.copyTo(effects.addresses.getLong(index), chunk.startItem());
             }
         }
-        partitions.getAll().forEach(partition -> partition.compensations.writeItems(shardId, chunk, idle));
+        // A shard keeps a chunk that has compensations, so effects in it would stay in memory uncompressed.
+        if (chunk.isEmpty()) {
+            partitions.getAll().forEach(partition -> partition.compensations.writeItems(shardId, chunk, idle));
+        }
         return chunk.isEmpty() ? null : new TraceOutput.Chunk(shardId, chunk.toByteArray());
     }
 

@@ -7,11 +7,14 @@ import com.github.luben.zstd.Zstd;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +52,21 @@ class StagedEffectsTest {
                     .isEqualTo(codec.encode(Objects.requireNonNull(expected.remove(effect.effectId()))));
         }
         assertThat(expected).isEmpty();
+    }
+
+    @Test
+    void readsTheStoredFormat() {
+        StreamRecord record = StreamRecord.CODEC.decode(
+                HexFormat.of().parseHex("0a061b28b52ffd201291000001140405656d61696c0101050403736d7300"));
+        List<StreamRecord.EffectResolved> statuses = new ArrayList<>();
+
+        EffectBatch.forEachStatus(record, statuses::add);
+
+        assertThat(statuses)
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(
+                        new StreamRecord.EffectResolved(3, 12, 10, "email", new byte[] {1}, EffectStatus.IRREVERSIBLE),
+                        new StreamRecord.EffectResolved(3, 9, 7, "sms", new byte[0], EffectStatus.IRREVERSIBLE));
     }
 
     @Test
