@@ -6,9 +6,7 @@ cluster:
   default_shards: 1
   shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 4, inventory: 2, order: 12, payment: 2, pricing: 12,
     ledger: 48, payout: 12, notification: 24, support0: 4, support1: 2, support2: 2}
-  # Without the trap limits, the first repair deoptimizes every shard's hot code at the same moment.
-  service_jvm_options: [-Xms512m, -Xmn96m, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages,
-    -XX:PerMethodTrapLimit=0, -XX:PerBytecodeTrapLimit=0]
+  service_jvm_options: [-Xms512m, -Xmn96m, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
   log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
 population:
   sellers: 6000
@@ -35,7 +33,7 @@ traffic:
     set_setting: 0.01
 history:
   commands: 10000000
-  concurrency: 6000
+  concurrency: 9000
 attack:
   payout_rates: 4500
   loyalty_balances: 1440

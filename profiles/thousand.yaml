@@ -35,7 +35,7 @@ traffic:
     set_setting: 0.01
 history:
   commands: 10000000
-  concurrency: 6000
+  concurrency: 9000
 attack:
   payout_rates: 4500
   loyalty_balances: 1440
