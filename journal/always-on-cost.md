@@ -31,7 +31,7 @@ consistent gain, and would delay every sequential write. We also expected short 
 overloads the machine for the first minute, and made the first series useless.
 
 Not tried: shared memory between nodes, and several shards in one JVM, which would share their compiled code but changes the benchmark's cluster.
-Tracking's extra latency comes from waiting for reads to be durable: see [durability-tokens.md](durability-tokens.md).
+Tracking's extra latency comes from waiting for reads to be durable: see [overlapped-reads.md](overlapped-reads.md).
 
 ## A step with 100,000 fields
 

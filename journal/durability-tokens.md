@@ -8,12 +8,12 @@ of ten calls pays ten log commits in a row, although most of its steps only read
 
 | option | verdict |
 |---|---|
-| Each step waits for its record. | The baseline. It remains the rule for calls to and from command handlers. |
+| Each step waits for its record. | The first design. It stayed the rule for command handlers until [calls left early too](overlapped-reads.md). |
 | A token (shard, position) travels with the request, and the writer asks each shard whether it is durable. | Not built. It costs a round trip per token after the commit, tokens pile up along a request, and any shard may have to ask any other. |
 | The writer's record carries the reads that it depends on. | Not built. A field's readers would no longer be in that field's stream, so a fold would not be local to one group. |
 | **A query handler answers at once, and pushes a confirmation to its caller later.** | Built. One message per peer and log acknowledgement, along connections that exist. A callee confirms its whole subtree, so a caller only counts. |
 
-Only query handlers answer early, because the caller knows before the call that they cannot write.
+At first only query handlers answered early, because the caller knows before the call that they cannot write.
 
 ## Measurement
 
@@ -33,7 +33,8 @@ Tamberlo use the confirmations.
 
 - **Where to wait.** Waiting before every resumption gives the gain back when a handler only passes a value to the next
   call. Waiting at the first write would hold the key's lock for a commit, since a step is atomic. So the handler resumes
-  at once, and ends its still empty step at its first op. That includes a read, because a write may follow it.
+  at once, and ends its still empty step at its first op. That included a read, because a write may follow it,
+  until [reservations](overlapped-reads.md).
 - **Local reads need no wait.** A read and a later write on one shard are in one stream, in order.
 - **A lost confirmation aborts the call.** The handler cannot catch that: it has used values that may have no record.
 - **Records are lazy.** An append starts when something waits for a record, or at the next 50 ms tick. The root's last

@@ -37,6 +37,8 @@ belongs in `PeerNetwork`, which creates every socket; the connections have neith
 
 ## Settings
 
+[The commit path](commit-path.md) has since replaced the proposer's thread, its limit on entries in flight, and `minEntryInterval`.
+
 Same driver, 5,000 commands/s of 300 B. Differences below about 0.5 ms are noise.
 
 | variant | p50 / p99 | cores |

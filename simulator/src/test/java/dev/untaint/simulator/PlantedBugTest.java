@@ -49,6 +49,11 @@ class PlantedBugTest {
     }
 
     @Test
+    void callThatClaimsItsCallersConfirmationBreaksDurability() {
+        assertDetected("P1", "became durable before its dependency", plantFilter(Tampering::confirmCaller));
+    }
+
+    @Test
     void storeThatAdvancesWithoutItsDataBreaksDurability() {
         assertDetected(
                 "P1",

@@ -35,6 +35,23 @@ final class Tampering {
         };
     }
 
+    static Envelope confirmCaller(Envelope envelope) {
+        if (!(envelope.message() instanceof CallMessage.Invoke invoke)) {
+            return envelope;
+        }
+        return envelope.withMessage(new CallMessage.Invoke(
+                invoke.callId(),
+                invoke.request(),
+                invoke.epoch(),
+                invoke.callPath(),
+                invoke.key(),
+                invoke.handler(),
+                invoke.queryHandler(),
+                true,
+                invoke.input(),
+                invoke.callBudget()));
+    }
+
     static Envelope removeFeedItems(Envelope envelope, Class<? extends FeedItem> type) {
         if (!(envelope.message() instanceof StreamMessage.FeedChunk chunk)) {
             return envelope;

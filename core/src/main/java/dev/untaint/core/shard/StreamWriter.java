@@ -14,7 +14,11 @@ import java.util.ArrayDeque;
  * be lost, but only as a suffix.
  */
 final class StreamWriter {
-    private static final int MAX_APPENDS_IN_FLIGHT = 2;
+    /** Further appends are spaced by {@link #APPEND_INTERVAL_MILLIS}, so they occur only where commits are slow. */
+    private static final int UNSPACED_APPENDS_IN_FLIGHT = 2;
+
+    private static final int MAX_APPENDS_IN_FLIGHT = 8;
+    private static final long APPEND_INTERVAL_MILLIS = 6;
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long RESEND_MILLIS = 500;
 
@@ -143,7 +147,7 @@ final class StreamWriter {
     /** Sends all records so far, together with those of the events that are already queued. */
     void flush() {
         urgentPosition = lastPosition;
-        if (!flushScheduled && hasUrgentBatch() && inFlight.size() < MAX_APPENDS_IN_FLIGHT) {
+        if (!flushScheduled && hasUrgentBatch() && canSendAppend()) {
             flushScheduled = true;
             session.schedule(0, () -> {
                 flushScheduled = false;
@@ -207,6 +211,12 @@ final class StreamWriter {
         sendAppends();
     }
 
+    private boolean canSendAppend() {
+        return inFlight.size() < UNSPACED_APPENDS_IN_FLIGHT
+                || (inFlight.size() < MAX_APPENDS_IN_FLIGHT
+                        && context.getMonotonicMillis() - inFlight.getLast().createdMillis() >= APPEND_INTERVAL_MILLIS);
+    }
+
     private boolean hasUrgentBatch() {
         return !unsent.isEmpty() && unsent.getFirst().firstPosition <= urgentPosition;
     }
@@ -215,7 +225,7 @@ final class StreamWriter {
         long now = context.getMonotonicMillis();
         while (writerEpoch != 0
                 && !releaseSent
-                && inFlight.size() < MAX_APPENDS_IN_FLIGHT
+                && canSendAppend()
                 && (hasUrgentBatch() || now >= heartbeatMillis || releasing)) {
             sendAppend(unsent.isEmpty() ? new RecordBatch(lastPosition + 1) : unsent.removeFirst(), now);
         }

@@ -13,6 +13,7 @@ import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -178,6 +179,24 @@ class DurabilityTest extends ShardFixture {
     }
 
     @Test
+    void slowLogGetsSpacedAppendsUpToALimit() {
+        long startCount = getAppendCount();
+        group.stalled = true;
+        for (int index = 0; index < 5; index++) {
+            submit("k", "increment");
+        }
+        assertThat(getAppendCount() - startCount).isEqualTo(2);
+
+        for (int index = 0; index < 20; index++) {
+            advance(6);
+            submit("k", "increment");
+        }
+        assertThat(getAppendCount() - startCount).isEqualTo(8);
+        resumeLog();
+        assertValue("k", 25);
+    }
+
+    @Test
     void queryReadsAreRecordedLazily() {
         submit("k", "increment");
         long requestId = getResponse(submit("k", "query")).requestId();
@@ -211,6 +230,10 @@ class DurabilityTest extends ShardFixture {
         });
         submit("k", "read-then-" + calleeHandler);
         return takeMessage(CallMessage.Invoke.class);
+    }
+
+    private long getAppendCount() {
+        return Objects.requireNonNull(shard.getMetrics().counters().get(Counter.APPENDS));
     }
 
     private void invokeUnconfirmed(String handler) {
