@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /** Measures how long fences hold calls, and lists the commands that timed out behind one. A crash loses both. */
 final class HoldStatistics {
     private static final int MAX_TIMED_OUT_IDS = 1_000;
+    private static final long MAX_BACKLOG_MILLIS = 300;
 
     private final ShardContext context;
     private final LongArrayList timedOutIds = new LongArrayList();
@@ -25,8 +26,13 @@ final class HoldStatistics {
         return longestMillis;
     }
 
-    boolean hasHeldCalls() {
-        return heldCallCount > 0;
+    /**
+     * Returns whether calls are held, or the released ones are presumably still running. Their number grows with the
+     * hold, so they get as long again.
+     */
+    boolean hasBacklog() {
+        return heldCallCount > 0
+                || context.getMonotonicMillis() < activationMillis + Math.min(longestMillis, MAX_BACKLOG_MILLIS);
     }
 
     void beginHold(Call call, long nowMillis) {

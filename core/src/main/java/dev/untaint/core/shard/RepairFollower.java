@@ -162,7 +162,7 @@ final class RepairFollower {
      * that a later epoch holds wait for this work, so it cannot wait for them.
      */
     private void startWorkIfReleased() {
-        if (work != null && !workStarted && (isHoldingCommands() || !session.holds.hasHeldCalls())) {
+        if (work != null && !workStarted && (isHoldingCommands() || !session.holds.hasBacklog())) {
             workStarted = true;
             work.start();
         }

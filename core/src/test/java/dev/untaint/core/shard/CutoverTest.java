@@ -41,6 +41,10 @@ class CutoverTest extends ShardFixture {
         settle();
         assertThat(getResponse(held).epoch()).isOne();
         assertValue("k", 101);
+        // The sweep leaves the released calls as much time as the fence took.
+        advance(100);
+        assertThat(group.summary.finishedEpoch()).isZero();
+        advance(100);
         assertThat(group.summary).isEqualTo(new StreamSummary(0, 0, 1, 1, 1, 120));
     }
 
@@ -287,7 +291,7 @@ class CutoverTest extends ShardFixture {
         assertThat(takeMessage(CallMessage.Reply.class).outcome()).isEqualTo(Outcome.UNAVAILABLE);
 
         group.commit();
-        settle();
+        advance(400);
         assertThat(group.getRecords(StreamRecord.RepairFinished.class)
                         .getFirst()
                         .timedOutRequestIds())
