@@ -5,8 +5,9 @@ cluster:
   log_groups: 2
   default_shards: 1
   shards: {gateway: 3, catalog: 2, ledger: 2}
-  service_jvm_options: [-Xms64m, -XX:+UseTransparentHugePages, -XX:CICompilerCount=2]
-  log_jvm_options: [-Xms256m, -Xmx8g, -XX:+UseTransparentHugePages]
+  # The first touch of memory is slow on virtual machines, and would lengthen collections to hundreds of milliseconds.
+  service_jvm_options: [-Xms256m, -Xmn48m, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:CICompilerCount=2]
+  log_jvm_options: [-Xms2g, -Xmx2g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
 population:
   sellers: 700
   listings_per_seller: 40
