@@ -19,6 +19,16 @@ final class NodeCommand {
 
     private static final List<String> COMMON_OPTIONS = readCommonOptions();
 
+    /**
+     * With the trap limits, the compiler keeps branches that were never taken. Otherwise the first repair makes every
+     * shard compile its hot code again, at the same moment: see journal/hold.md.
+     */
+    private static final List<String> SERVICE_OPTIONS = List.of(
+            "-Xms32m",
+            "-Djdk.virtualThreadScheduler.parallelism=2",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0");
+
     private NodeCommand() {}
 
     static List<String> build(ClusterSpec spec, Path clusterFile, NodeConfig node) {
@@ -35,10 +45,7 @@ final class NodeCommand {
                 node instanceof LogNodeConfig
                         ? getRoleOptions(
                                 "-XX:+UseG1GC", List.of("-Xms64m", "-XX:MaxGCPauseMillis=20"), spec.logJvmOptions())
-                        : getRoleOptions(
-                                "-XX:+UseSerialGC",
-                                List.of("-Xms32m", "-Djdk.virtualThreadScheduler.parallelism=2"),
-                                spec.serviceJvmOptions()));
+                        : getRoleOptions("-XX:+UseSerialGC", SERVICE_OPTIONS, spec.serviceJvmOptions()));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
         command.addAll(getArguments(clusterFile, node));
         return command;

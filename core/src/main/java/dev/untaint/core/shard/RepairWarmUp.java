@@ -5,6 +5,7 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -24,7 +25,14 @@ final class RepairWarmUp {
                 StreamMessage.LookupResult.class,
                 StreamRecord.Activation.class,
                 StreamRecord.RepairFinished.class);
-        Stream.of(Compensations.class, EffectResolver.class, Op.class, StreamRecord.class, Value.class)
+        Stream.of(
+                        Compensations.class,
+                        EffectResolver.class,
+                        EncodedCompensations.class,
+                        FeedItem.class,
+                        Op.class,
+                        StreamRecord.class,
+                        Value.class)
                 .flatMap(host -> Arrays.stream(host.getNestMembers()))
                 .forEach(RepairWarmUp::initializeClass);
     }

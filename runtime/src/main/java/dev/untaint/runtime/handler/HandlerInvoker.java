@@ -15,6 +15,7 @@ import tools.jackson.core.JacksonException;
 /** Decodes a call's input, runs its handler, and turns the output or the exception into a step result. Thread-safe. */
 final class HandlerInvoker {
     private static final int MAX_MESSAGE_LENGTH = 2_000;
+    private static final StepResult ABORTED = createFailure(ErrorCode.UNAVAILABLE, "the call was aborted");
 
     private final FailureLog failures = new FailureLog();
 
@@ -24,7 +25,7 @@ final class HandlerInvoker {
         } catch (UntaintException e) {
             return createFailure(e.code(), String.valueOf(e.getMessage()));
         } catch (CallAbortedError e) {
-            return createFailure(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()));
+            return ABORTED;
         } catch (Exception | Error e) {
             // The exception's own message may hold data that the client must not see.
             String description = "handler '%s' of service '%s' threw %s"
