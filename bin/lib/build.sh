@@ -15,7 +15,7 @@ fi
 build_identity="$JAVA_HOME $root"
 
 is_build_current() {
-  [[ -f $runtime/stamp && $(<"$runtime/stamp") == "$build_identity" ]] &&
+  [[ -f $runtime/stamp && -f $runtime/jar-seconds && $(<"$runtime/stamp") == "$build_identity" ]] &&
     [[ -z $(find "${inputs[@]}" -newer "$runtime/stamp" -print -quit) ]]
 }
 
@@ -32,9 +32,12 @@ build_if_stale() {
 }
 
 # The JVM ignores the AOT cache if a jar's modification time differs from the training run's, as it does after a copy
-# to another host. So all jars have one fixed time.
+# to another host. So all jars keep the second in which they were built.
 reset_jar_times() {
-  find "$runtime/lib" -name '*.jar' -newermt @1000000000 -writable -exec touch --date @1000000000 {} +
+  local seconds
+  seconds=$(<"$runtime/jar-seconds")
+  find "$runtime/lib" -name '*.jar' \( -newermt "@$seconds" -or -not -newermt "@$((seconds - 1))" \) -writable \
+    -exec touch --date "@$seconds" {} +
 }
 
 build_runtime() {
@@ -52,6 +55,7 @@ build_runtime() {
   rm -rf "$runtime"
   mkdir -p "$runtime"/{lib,native}
   cp -t "$runtime/lib" "${jars[@]}"
+  date +%s >"$runtime/jar-seconds"
   reset_jar_times
   extract_native_libraries
   create_aot_cache
