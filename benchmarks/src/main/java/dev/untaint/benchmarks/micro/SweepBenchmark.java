@@ -43,7 +43,7 @@ import org.HdrHistogram.Histogram;
 public final class SweepBenchmark {
     private static final int BACKGROUND_THREADS = 2;
     private static final long QUERY_INTERVAL_NANOS = 1_000_000;
-    private static final long WARM_UP_MILLIS = 3_000;
+    private static final long IDLE_PHASE_MILLIS = 3_000;
     private static final long TIMEOUT_SECONDS = 300;
     private static final int QUERIED_KEYS = 1_000;
 
@@ -77,12 +77,11 @@ public final class SweepBenchmark {
             group.connect(shard);
             loop.run(shard::start);
             SweepBenchmark benchmark = new SweepBenchmark(loop, shard);
-            benchmark.measurePhase(
-                    "warm-up",
-                    System::gc,
-                    new CompletableFuture<>().completeOnTimeout(true, WARM_UP_MILLIS, TimeUnit.MILLISECONDS));
+            benchmark.measurePhase("warm-up", System::gc, startIdleTimer());
             benchmark.measurePhase("stage", group::stage, group.staged);
             benchmark.measurePhase("sweep", group::commit, group.finished);
+            // The store and the compilers still work after the repair has finished.
+            benchmark.measurePhase("cool-down", () -> {}, startIdleTimer());
             System.out.printf(
                     Locale.ROOT,
                     "changed_fields=%d appended_bytes=%d%n",
@@ -120,6 +119,10 @@ public final class SweepBenchmark {
                 latencyMicros.getValueAtPercentile(50) / 1e3,
                 latencyMicros.getValueAtPercentile(99) / 1e3,
                 latencyMicros.getMaxValue() / 1e3);
+    }
+
+    private static CompletableFuture<Boolean> startIdleTimer() {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, IDLE_PHASE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private static long getCpuMillis() {

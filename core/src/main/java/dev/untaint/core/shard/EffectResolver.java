@@ -35,6 +35,10 @@ final class EffectResolver {
     private final StagedEffects unstarted;
     private final RepairPacer pacer;
     private final Map<Long, Resolution> running = new LinkedHashMap<>();
+
+    /** The record of every execution that was known at staging is at or before this position. */
+    private final long startPosition;
+
     private boolean scheduled;
 
     EffectResolver(Session session, ShardContext context, int epoch, StagedEffects effects, RepairPacer pacer) {
@@ -43,6 +47,7 @@ final class EffectResolver {
         this.epoch = epoch;
         this.unstarted = effects;
         this.pacer = pacer;
+        startPosition = session.stream.getLastPosition();
     }
 
     boolean isDone() {
@@ -51,7 +56,7 @@ final class EffectResolver {
 
     /** Returns whether {@code effectId}, which is in the outbox, awaits its status. */
     boolean isUnresolved(long effectId) {
-        return unstarted.containsPending(effectId);
+        return unstarted.wasPending(effectId);
     }
 
     void onTick(long nowMillis) {
@@ -107,8 +112,10 @@ final class EffectResolver {
                 if (context.code.hasCompensator(effect.type())) {
                     // If the execution's record were lost, a restart would report a compensated effect as unknown.
                     resolution.deadlineMillis = Call.NO_DEADLINE;
-                    session.stream.awaitDurable(
-                            session.effects.getLastExecutionPosition(), () -> runCompensator(resolution));
+                    long position = unstarted.wasPending(effect.effectId())
+                            ? session.effects.getLastExecutionPosition()
+                            : startPosition;
+                    session.stream.awaitDurable(position, () -> runCompensator(resolution));
                 } else {
                     resolve(resolution, EffectStatus.IRREVERSIBLE);
                 }

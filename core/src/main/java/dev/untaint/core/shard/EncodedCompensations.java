@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,13 +129,19 @@ final class EncodedCompensations {
         }
     }
 
-    /** Returns all items in the store's order of their keys. Any thread may call it, after the last {@link #tryAdd}. */
-    int[] sortItems() {
-        // After its tag, an item has its key in the encoding that the store's entries start with.
-        return StringSorter.sort(addresses.size(), (item, reader) -> {
-            positionReader(item, reader);
-            reader.readByte();
-        });
+    /** Returns a task for any thread, which sorts the pending items like the store. No item may be added later. */
+    Supplier<int[]> createSortTask() {
+        BitSet snapshot = (BitSet) pendingItems.clone();
+        return () -> {
+            int[] items = snapshot.stream().toArray();
+            // After its tag, an item has its key in the encoding that the store's entries start with.
+            int[] order = StringSorter.sort(items.length, (index, reader) -> {
+                positionReader(items[index], reader);
+                reader.readByte();
+            });
+            Arrays.setAll(order, index -> items[order[index]]);
+            return order;
+        };
     }
 
     private int findItem(String key) {

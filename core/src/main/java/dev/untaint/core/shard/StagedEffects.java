@@ -39,8 +39,8 @@ final class StagedEffects {
         }
     }
 
-    /** Returns whether {@code effectId}, which is in the outbox, is a member's. */
-    boolean containsPending(long effectId) {
+    /** Returns whether {@code effectId} is a member's, and was not known as executed when it was staged. */
+    boolean wasPending(long effectId) {
         return unexecutedIds.contains(effectId);
     }
 

@@ -166,7 +166,7 @@ final class StagedFeed {
         return encoded;
     }
 
-    /** Takes the result of {@link EncodedCompensations#sortItems}. Until then the sweep gets only decoded keys. */
+    /** Takes the result of {@link EncodedCompensations#createSortTask}. Until then the sweep gets only decoded keys. */
     void setSweepOrder(int[] items) {
         sweepOrder = items;
     }

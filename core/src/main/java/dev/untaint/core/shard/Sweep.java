@@ -51,7 +51,7 @@ final class Sweep {
     void start() {
         if (feed.getEncoded().hasPendingKeys()) {
             session.submit(
-                    feed.getEncoded()::sortItems,
+                    feed.getEncoded().createSortTask(),
                     order -> {
                         feed.setSweepOrder(order);
                         pacer.resumeWork();

@@ -9,6 +9,8 @@ import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Promise P5: the execution of effects, and their statuses in a repair. */
@@ -93,6 +95,26 @@ class EffectsTest extends ShardFixture {
         }
         assertThat(service.compensations).hasSize(6);
         assertThat(getStatuses()).containsExactly(EffectStatus.COMPENSATION_FAILED);
+    }
+
+    @Test
+    void compensatorWaitsOnlyForTheRecordOfItsOwnExecution() {
+        var earlier = IntStream.range(0, Effects.MAX_CONCURRENT_ATTEMPTS + 1).mapToObj(_ -> {
+            var effect = emit("reservation", 0);
+            service.executions.getLast().onCompletion().accept(true);
+            return effect;
+        });
+        group.stage(Stream.concat(Stream.of(emit("reservation", 0)), earlier).toArray(FeedItem[]::new));
+        fenceAndCommit();
+        group.stalled = true;
+
+        service.executions.getFirst().onCompletion().accept(true);
+        List.copyOf(service.compensations)
+                .forEach(attempt -> attempt.onCompletion().accept(true));
+        advance(100);
+        assertThat(service.compensations).hasSize(Effects.MAX_CONCURRENT_ATTEMPTS + 1);
+        resumeLog();
+        assertThat(service.compensations).hasSize(Effects.MAX_CONCURRENT_ATTEMPTS + 2);
     }
 
     private FeedItem.MemberEffect emit(String type, long delayMillis) {

@@ -34,7 +34,7 @@ class StagedEffectsTest {
                     new MemberEffect(effectId, random.nextLong(), effectId % 3 == 0 ? "reservation" : "email", payload);
             expected.put(effectId, effect);
             staged.add(effect, id -> id % 5 != 0);
-            assertThat(staged.containsPending(effectId)).isEqualTo(effectId % 5 == 0);
+            assertThat(staged.wasPending(effectId)).isEqualTo(effectId % 5 == 0);
         }
 
         List<MemberEffect> effects = new ArrayList<>();

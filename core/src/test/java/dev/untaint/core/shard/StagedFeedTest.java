@@ -38,7 +38,7 @@ class StagedFeedTest {
             assertThat(feed.isObserved("x", List.of(new Op.GetAll()))).isEqualTo(expected.containsKey("x"));
 
             Map<String, Map<String, Compensation>> swept = new HashMap<>();
-            feed.setSweepOrder(feed.getEncoded().sortItems());
+            feed.setSweepOrder(feed.getEncoded().createSortTask().get());
             for (var staged = feed.takeUnsweptKey(); staged != null; staged = feed.takeUnsweptKey()) {
                 var fields = staged.compensations().stream()
                         .collect(Collectors.toMap(Compensation::field, compensation -> compensation));
