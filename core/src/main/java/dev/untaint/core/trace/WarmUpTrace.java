@@ -26,7 +26,8 @@ public final class WarmUpTrace {
     private static final int ROUND_COUNT = 8;
     private static final int MEMBERS_PER_ROUND = 8_192;
     private static final int MARKED_PER_ROUND = 256;
-    private static final long TAIL_BYTES = 256 << 10;
+    /** Each round ends with a scan of this fraction of the part, as in a repair's later rounds. */
+    private static final int TAIL_DIVISOR = 256;
 
     private final History history;
     private final Topology topology;
@@ -34,6 +35,7 @@ public final class WarmUpTrace {
     private final List<Integer> shardIds;
     private final long maxBytes;
     private final long endOffset;
+    private final long rangeBytes;
 
     private @Nullable Tracer tracer;
     private List<MemberBatch> members = List.of();
@@ -48,6 +50,7 @@ public final class WarmUpTrace {
         this.maxBytes = maxBytes;
         shardIds = topology.getShards().stream().map(ShardInfo::id).toList();
         endOffset = history.getEndOffset();
+        rangeBytes = Math.min(HISTORY_BYTES, endOffset - history.getStartOffset());
     }
 
     /** Does a bounded amount of work, and returns whether any is left. */
@@ -68,11 +71,11 @@ public final class WarmUpTrace {
     }
 
     private Tracer createTracer() {
-        long fromOffset = endOffset - HISTORY_BYTES + HISTORY_BYTES / ROUND_COUNT * roundCount++;
+        long fromOffset = endOffset - rangeBytes + rangeBytes / ROUND_COUNT * roundCount++;
         long[] requestIds = sampleRequestIds(fromOffset);
         long[] markedIds = Arrays.copyOf(requestIds, Math.min(requestIds.length, MARKED_PER_ROUND));
         members = List.of(new MemberBatch(requestIds, requestIds));
-        roundEndOffset = endOffset - TAIL_BYTES;
+        roundEndOffset = endOffset - rangeBytes / TAIL_DIVISOR;
         var job = new TraceJob(
                 new Selector(null, 0, Long.MAX_VALUE, markedIds, null),
                 closures.isEmpty() ? 1 : closures.getLast().epoch() + 1,
@@ -86,7 +89,7 @@ public final class WarmUpTrace {
     /** Returns every second request, sorted, so that folds see both members and survivors. */
     private long[] sampleRequestIds(long fromOffset) {
         LongLinkedOpenHashSet requestIds = new LongLinkedOpenHashSet();
-        history.scan(fromOffset, Math.min(endOffset, fromOffset + HISTORY_BYTES / ROUND_COUNT), stored -> {
+        history.scan(fromOffset, Math.min(endOffset, fromOffset + rangeBytes / ROUND_COUNT), stored -> {
             if (stored.record() instanceof StreamRecord.Step step) {
                 requestIds.add(step.request().id());
             }

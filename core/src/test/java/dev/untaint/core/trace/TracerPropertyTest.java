@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +52,30 @@ class TracerPropertyTest {
     void resultsDoNotDependOnThreadScheduling() {
         for (int seed = 0; seed < 3; seed++) {
             assertThat(runRepairs(seed, 15_000, false, true)).isEqualTo(runRepairs(seed, 15_000, false, false));
+        }
+    }
+
+    @Test
+    void warmUpReadsAnyHistoryAndEnds() {
+        for (int seed = 0; seed < 20; seed++) {
+            TestCluster cluster = new TestCluster(1, 2);
+            RandomWorkload workload = new RandomWorkload(cluster, new Random(seed), 500);
+            workload.runSteps(500);
+            TestRun run = TestRun.create(cluster, workload.drawSelector(), TestBackground.SEQUENTIAL)
+                    .runRound();
+            cluster.commit(run);
+            workload.removeMembers(run.getClosures().getFirst());
+            workload.runSteps(500);
+            AtomicLong accessCount = new AtomicLong();
+            WarmUpTrace trace = new WarmUpTrace(
+                    new CountingHistory(cluster.histories.getFirst(), accessCount),
+                    cluster.topology,
+                    cluster.getClosures(0, 1),
+                    seed % 2 == 0 ? Long.MAX_VALUE : 4_000);
+
+            assertThat(Stream.generate(trace::advance).limit(1_000).anyMatch(hasWork -> !hasWork))
+                    .isTrue();
+            assertThat(accessCount).hasValueGreaterThan(1_000);
         }
     }
 
