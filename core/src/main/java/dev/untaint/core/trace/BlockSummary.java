@@ -11,7 +11,7 @@ final class BlockSummary {
     /** Larger operands and sums are folded event by event, so no arithmetic here overflows. */
     private static final long MAX_MAGNITUDE = 1L << 60;
 
-    /** The block has a surviving get, a put or a compensation, which can add a member or end the difference. */
+    /** The block has a surviving get or put, or a compensation, which can add a member or end the difference. */
     private boolean requiresFold;
 
     private boolean requiresSymbolic;
@@ -21,6 +21,11 @@ final class BlockSummary {
     private long minEntry = -MAX_MAGNITUDE;
 
     private long maxEntry = MAX_MAGNITUDE;
+    /** A member's put of the clean value ends the taint. For integers, the entry is then in this range. */
+    private long minRestoredEntry = Long.MAX_VALUE;
+
+    private long maxRestoredEntry = Long.MIN_VALUE;
+    private boolean hasMemberPut;
     private long cause;
     private int skippedEpoch;
 
@@ -40,6 +45,12 @@ final class BlockSummary {
             return null;
         }
         Value clean = entry.getClean();
+        if (hasMemberPut
+                && !entry.isSymbolic()
+                && (!(clean instanceof Value.Int(long value))
+                        || (minRestoredEntry <= value && value <= maxRestoredEntry))) {
+            return null;
+        }
         if (requiresInteger) {
             if (!(clean instanceof Value.Int(long value)) || value < minEntry || value > maxEntry) {
                 return null;
@@ -83,9 +94,21 @@ final class BlockSummary {
         }
         skippedEpoch = Math.max(skippedEpoch, block.getRemovalEpoch(index));
         if (isMember) {
-            requiresFold |= kind == EventBlock.Kind.PUT;
+            if (kind == EventBlock.Kind.PUT) {
+                addMemberPut(block, index);
+            }
             cause = block.getRequestId(index);
             requiresSymbolic |= kind == EventBlock.Kind.APPLY;
+        }
+    }
+
+    private void addMemberPut(EventBlock block, int index) {
+        hasMemberPut = true;
+        if (block.isIntegerPut(index)) {
+            long value = block.getOperand(index);
+            requiresFold |= isLarge(value);
+            minRestoredEntry = Math.min(minRestoredEntry, value - deltaSum);
+            maxRestoredEntry = Math.max(maxRestoredEntry, value - deltaSum);
         }
     }
 

@@ -104,6 +104,10 @@ final class EventBlock {
         return (int) (events[index * STRIDE + HEADER] >>> Byte.SIZE);
     }
 
+    boolean isIntegerPut(int index) {
+        return (events[index * STRIDE + HEADER] & 0xFF) == Kind.PUT.ordinal();
+    }
+
     boolean isSurvivingOperation(int index) {
         return getKind(index) == Kind.APPLY && getRemovalEpoch(index) == FoldState.SURVIVES;
     }
@@ -284,9 +288,7 @@ final class EventBlock {
 
     /** Returns the value after a write other than an add. */
     private Value getValue(int index) {
-        return (events[index * STRIDE + HEADER] & HAS_PAYLOAD) == 0
-                ? new Value.Int(getOperand(index))
-                : VALUE_CODEC.read(readPayload(index));
+        return isIntegerPut(index) ? new Value.Int(getOperand(index)) : VALUE_CODEC.read(readPayload(index));
     }
 
     private ByteReader readPayload(int index) {
