@@ -23,7 +23,7 @@ final class Fold {
     private static final int EVENTS_PER_UNIT = 16;
 
     /** Loading this much counts as a unit too, which bounds the memory that a phase adds. */
-    private static final int BYTES_PER_UNIT = 512;
+    private static final int BYTES_PER_UNIT = 256;
 
     final Candidates candidates = new Candidates();
     final EventLoader loader;

@@ -41,6 +41,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeReplicas implements TransportListener, AutoCloseable {
     private static final int TRACER_HEAP_PERCENT = 60;
+    private static final int MIN_TRACER_HEAP_PERCENT = 10;
+
+    /** For the log's caches, and for what each tracer adds in one phase before it checks the budget. */
+    private static final long RESERVED_HEAP_BYTES = 512 << 20;
+
     private static final long CLUSTER_FILE_CHECK_MILLIS = 500;
     private static final long METADATA_CHECKPOINT_BYTES = 1 << 20;
 
@@ -73,7 +78,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> fileGroupCount, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
                 clusterFile.settings().maxClosureRequests(),
-                new MemoryBudget(Runtime.getRuntime().maxMemory() / 100 * TRACER_HEAP_PERCENT));
+                createTracerBudget());
         inspections = new ShardInspections(context, host.getLoop());
     }
 
@@ -264,5 +269,13 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             clusterFileCheck.cancel(false);
         }
         replicas.forEach(replica -> replica.log.close());
+    }
+
+    private static MemoryBudget createTracerBudget() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new MemoryBudget(Math.clamp(
+                heapBytes - RESERVED_HEAP_BYTES,
+                heapBytes / 100 * MIN_TRACER_HEAP_PERCENT,
+                heapBytes / 100 * TRACER_HEAP_PERCENT));
     }
 }
