@@ -61,16 +61,58 @@ With 20 million commands that are all members (43 million fields, 20 million eff
 The run with 2 groups ended with 12,345 MiB of heap for both, so the estimate holds. Its collector pauses were 6 ms at the
 median and 114 ms at most. The budget is 60% of the heap, so nodes with 8 GiB refuse this closure with 2 groups, and take it with 4.
 
-## The miss
+That missed the target of 3 s. The roofline assumed 26 million accesses of 1 µs, and this history needs about twice as many.
 
-The target of 3 s is not met. The roofline assumed 26 million accesses of 1 µs. This history needs about twice as many,
-because the counter alone has 10 million records. The profile is flat and looks bound by memory latency: copying records 18%,
-index probes about 20%, the member set 5%. Not tried:
+## Tamberlo's history
 
-- An index of the operations that are not plain adds, so that a counter costs its members and not its history. It needs
-  another proof that no surviving add overflows. Until then, each record of a hot dirty field takes 32 bytes of heap.
-- Prefetching the records of a batch.
-- Handing a member's decoded step to its partition. Today it is read up to three times.
+The synthetic history has the wrong profile. Its members write one field per key, mostly on keys with a few records, and cost 31 µs each.
+`TracerBenchmark -Dprofile=full` runs Tamberlo's own handlers and workload instead, without a cluster. With 3 million commands, 635,000
+are members and cost 63 µs each. They write 4.7 steps each, most with several fields on a seller's key. Each also dirties a supporting
+service's counter, which has many more records than members. A trace reads 17 million records: 8.9 million for counters, 5.2 million for
+timelines, and the rest for the members' steps.
+
+### Each change
+
+`TracerBenchmark -Dprofile=full DIRECTORY 4 3000000 0 2 2 2`: CPU seconds of the process in the second and later traces. The machine had a
+load average of 45 to 160, which inflates them, and the same code varied by 30%. Each row includes those above it.
+
+| change | CPU s | largest tracer |
+|---|---|---|
+| none | 39, 41, 43, 51 | 329 MiB |
+| [counters](tracer-counters.md), and handing a member's writes to its partition instead of reading the step again | 32, 37 | 263 MiB |
+| prefetching 64 records at a time, and the store's batch lookup of members | 24, 29 | 263 MiB |
+| a timeline's values and operations stay encoded, instead of five objects for each operation | 21, 22, 22, 23, 26, 26, 27, 28, 30 | 172 MiB |
+
+That is about 40% less, short of the half that we wanted. The profile is now flat: touching records 16%, index lookups 19%, copying 6%, the
+member set 6%. Prefetching had [failed before](many-machines.md); this one loads 64 records in a loop that does nothing else.
+
+On 24 real groups, the first round for 2.3 million members took 3.7 s with these changes and [the warm-up](tracer-warm-up.md), and 5.2 to
+7.9 s before. That is one run, with other changes to the repair in it.
+
+Not tried:
+
+- Reading a record once for all fields of its key. That would save 3.3 of the 17 million reads.
+- A sequential scan in place of lookups, when a trace reads a large part of the history.
+
+## Memory
+
+Each tracer had a budget of 60% of the heap, but a node runs up to three plans, a repair and its containments, and a plan's report builds
+a further tracer without any budget. They now share one budget.
+
+A test with real processes found two more ways to exhaust the heap: 1,500 fields of 64 KiB, three concurrent plans, and a heap of 320 MiB.
+
+- A phase was bounded in records, so it could load gigabytes of large values before the budget was checked. Bytes now count as work.
+- With that fixed, the node still died. Its own caches and three phases did not fit into the other 40%. The budget now leaves 512 MiB.
+
+A phase still does not count the payloads of members' effects, and the search for exposed queries has a cache beside the budget.
+
+`explosion.yaml` at a twentieth of its size has 1.27 million members. The largest of 4 tracers holds 257 MiB (368 before), and the four
+estimates sum to 832 MiB for 819 MiB of live heap. Twenty times that is about the budget of an 8 GiB heap, so a tracer near its budget now
+evicts the events of folded blocks, and keeps their summaries. **Evicting from half of the budget failed:** it saved 14% of the memory for
+40% more CPU, because late members made it read the same blocks again. It now starts at seven eighths.
+
+That closure also showed 22 million folded events for a field with 630,000 records. A member's `set` made its block unfit for a summary, so
+each late member refolded all later blocks. A summary now has the range of values for which such a `set` would end the taint.
 
 ## Wrong guesses
 

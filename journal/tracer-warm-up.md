@@ -1,0 +1,35 @@
+# Warming up the tracer
+
+## Problem
+
+A log node runs the tracer for the first time during the incident. On 24 machines, compiling it took 2 to 3 cores of each leader for 3 s
+([many-machines.md](many-machines.md)), and until then it ran in the interpreter or with profiling.
+
+## Options
+
+| option | why not |
+|---|---|
+| method profiles in the AOT cache | Every process then compiles the hot methods of all roles as it starts ([start-up.md](start-up.md)). |
+| a synthetic history at start-up | Every node would pay, also on 2 cores. A history in memory has other classes than the store, so the code would be compiled again. |
+| **a trace of the node's own history** | chosen |
+
+The first two were not measured. `WarmUpTrace` takes every second request from a slice of the last 64 MiB as members, traces them with
+feeds and a tail scan, and discards the result. It does that for 8 slices, on one thread. A leader starts it once per term, when it has
+that much history, has led for 10 s and has no run. A run ends it. So a small cluster never pays, and start-up is unchanged.
+
+## Measurements
+
+`TracerBenchmark -Dprofile=full -DwarmUp=true DIRECTORY 4 3000000 0 1 1`, single runs at a load average of 45. Compile time is the elapsed
+time of the compiler threads, with their waits for a core.
+
+| slices | warm-up, CPU s | first trace: s | CPU s | compile time, s | second trace: s | CPU s |
+|---|---|---|---|---|---|---|
+| none | | 13.7 | 44.9 | 22.7 | 9.5 | 26.5 |
+| 4 | 13.6 | 11.7 | 34.5 | 10.0 | 8.1 | 21.8 |
+| 16 | 20.5 | 10.4 | 32.4 | 8.8 | 6.9 | 22.6 |
+
+With 8 slices and a load average near 100, the warm-up took 15.8 CPU seconds, and the first trace 33.8 instead of 36.9, with a quarter of
+the compile time. The gain is about the same for any closure, so it matters most with many groups.
+
+The rest of the first trace's extra cost is, we assume, page faults, checksums, and branches that the warm-up did not take. Here it saw one
+group's history, and the trace four. A follower is not warmed up, so a repair that starts right after a failover is cold.
