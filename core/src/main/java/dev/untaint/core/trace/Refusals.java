@@ -48,9 +48,10 @@ final class Refusals {
         }
         String problem = "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT)
                 + " MiB after " + members.getCount() + " requests";
-        return otherBytes == 0
+        return allocatedBytes > maxBytes
                 ? problem + "; give the log nodes more heap, or narrow the selector"
-                : problem + "; other plans, containments and reports use " + (otherBytes >> MEBIBYTE_SHIFT)
+                : problem + "; other plans, containments and reports use "
+                        + Math.ceilDiv(otherBytes, 1 << MEBIBYTE_SHIFT)
                         + " MiB of it, so try again when they have ended, or give the log nodes more heap";
     }
 
