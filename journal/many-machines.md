@@ -52,13 +52,13 @@ every shard at once. We did not confirm it with a compilation log.
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes C2 compile those branches. `distributed.yaml` sets it. It is not the default, since
 its cost in CPU per call was not measured alone. It did not remove the stall: for 300 ms after the activation, all shards together still
 answer less than half of the load. Those runs had no AOT cache, so the repair's classes were also loaded from jars. Next we would log
-deoptimizations, and time a second repair in the same JVMs.
+deoptimizations, and time a second repair in the same JVMs. [The hold](hold.md) has what we then found.
 
 ## The selective fence
 
 It is not built. The full fence kept 0.999 to 1.000 of untainted throughput, and 0.995 in the worst second, so throughput does not need it.
 The hold misses its target, at 629 to 909 ms, but the fenced round took 65 to 180 ms, and the two-phase commit about 40 ms more. The
-rest comes after the activation and delays queries too, which no fence holds. A selective fence would hold fewer commands, and end none of that.
+rest comes after the activation and delays queries too, which no fence holds. A selective fence would hold fewer commands, and end none of that. [A later measurement](hold.md#the-selective-fence) gives the bound.
 
 ## Leaders
 

@@ -28,3 +28,9 @@ promises one position order and one activation per shard.
 The first version fenced after at most 12 staging rounds, and started counting again after each abort. The simulator,
 with 1,800 shards and one crash or pause a second, did not commit in 40 s: every round waited about 2 s for the lease of
 a shard that had just died. The bound is now 8 s of rounds in all, and an abort does not reset it.
+
+## Runs that never finish
+
+Each new run counted as progress, so a repair whose leaders changed every second never showed `blocked`. Counting only what goes beyond
+the furthest earlier run would show `blocked` for the whole second trace after one ordinary failover. So activity stops counting once one
+group's leader has changed twice, until all leaders have lasted for 5 s. A replica keeps this record across its terms as the coordinator.
