@@ -22,6 +22,9 @@ final class ConcurrencyLimiter {
     private static final int RELEASE_WINDOWS = 20;
     private static final int MIN_LIMIT = 64;
     private static final double SHARE_TOLERANCE = 0.8;
+    /** At the least target latency, this backlog still clears within a second. */
+    private static final long BACKLOG_FACTOR = 4;
+
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
     private int limit = UNLIMITED;
@@ -40,13 +43,26 @@ final class ConcurrencyLimiter {
 
     private int quietWindows;
     private long windowStartMillis;
+    private long toleranceEndMillis = Long.MIN_VALUE;
     private boolean inStreak;
     private int streakStartActiveCount;
     private long streakStartMillis;
     private long streakCompletedCount;
 
+    /**
+     * Until {@code endMillis}, requests are slow because of a repair's fence, and will catch up. So their latency does
+     * not change the limit, and several times as many are admitted.
+     */
+    void tolerateBacklog(long endMillis) {
+        toleranceEndMillis = endMillis;
+    }
+
+    private boolean isToleratingBacklog() {
+        return windowStartMillis < toleranceEndMillis;
+    }
+
     boolean tryAcquire() {
-        if (activeCount >= limit) {
+        if (activeCount >= (isToleratingBacklog() ? BACKLOG_FACTOR * limit : limit)) {
             refusedCount++;
             return false;
         }
@@ -105,6 +121,8 @@ final class ConcurrencyLimiter {
         boolean refused = refusedCount > 0;
         if (saturated) {
             limit = Math.max(1, Math.min(limit, MIN_LIMIT + activeCount) / 2);
+        } else if (isToleratingBacklog()) {
+            inStreak = false;
         } else if (limit == UNLIMITED) {
             detectOverload(isSlow(nowMillis), nowMillis);
         } else if (refused && completedCount > 0) {

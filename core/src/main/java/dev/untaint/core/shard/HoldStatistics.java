@@ -7,10 +7,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class HoldStatistics {
     private static final int MAX_TIMED_OUT_IDS = 1_000;
     private static final long MAX_BACKLOG_MILLIS = 300;
+    private static final long RECOVERY_MILLIS = 1_000;
 
     private final ShardContext context;
     private final LongArrayList timedOutIds = new LongArrayList();
     private int heldCallCount;
+    private long recoveryEndMillis = Long.MIN_VALUE;
     private long longestMillis;
     /** The holds for the repair that has not been activated yet, including its aborted attempts. */
     private long longestPendingMillis;
@@ -35,6 +37,11 @@ final class HoldStatistics {
                 || context.getMonotonicMillis() < activationMillis + Math.min(longestMillis, MAX_BACKLOG_MILLIS);
     }
 
+    /** Returns until when the last hold may slow requests down. */
+    long getRecoveryEndMillis() {
+        return heldCallCount > 0 ? context.getMonotonicMillis() + RECOVERY_MILLIS : recoveryEndMillis;
+    }
+
     void beginHold(Call call, long nowMillis) {
         if (call.heldSinceMillis == Call.NOT_HELD) {
             call.heldSinceMillis = nowMillis;
@@ -49,7 +56,9 @@ final class HoldStatistics {
             return;
         }
         heldCallCount--;
-        long heldMillis = context.getMonotonicMillis() - call.heldSinceMillis;
+        long now = context.getMonotonicMillis();
+        recoveryEndMillis = now + RECOVERY_MILLIS;
+        long heldMillis = now - call.heldSinceMillis;
         if (call.heldSinceMillis <= activationMillis) {
             longestMillis = Math.max(longestMillis, heldMillis);
         } else {

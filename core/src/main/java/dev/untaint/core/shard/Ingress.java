@@ -193,6 +193,7 @@ final class Ingress {
             @Nullable Forwarded forwarded) {
         String saturation = handler.query() ? null : session.findSaturation();
         ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
+        limiter.tolerateBacklog(session.holds.getRecoveryEndMillis());
         if (saturation != null) {
             refuse(onResponse, saturation);
         } else if (!limiter.tryAcquire()) {

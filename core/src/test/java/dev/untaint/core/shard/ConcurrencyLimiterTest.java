@@ -68,6 +68,29 @@ class ConcurrencyLimiterTest {
     }
 
     @Test
+    void fenceAndSlowRecoveryRefuseNothingUnderAnEarlierLimit() {
+        runLoad(1_000, 8, CAPACITY);
+        assertThat(runLoad(1_500, 8, CAPACITY / 2).refusedCount()).isPositive();
+        runLoad(1_000, 8, CAPACITY);
+
+        limiter.tolerateBacklog(nowMillis + 1_150);
+        assertThat(runLoad(150, 8, 0).refusedCount()).isZero();
+        assertThat(runLoad(500, 8, CAPACITY / 2).refusedCount()).isZero();
+        assertThat(runLoad(3_000, 8, 2 * CAPACITY).refusedCount()).isZero();
+    }
+
+    @Test
+    void overloadStaysBoundedDuringAFence() {
+        runLoad(1_000, 6, CAPACITY);
+        runLoad(4_000, 3 * CAPACITY, CAPACITY);
+
+        limiter.tolerateBacklog(nowMillis + 1_000);
+        assertThat(runLoad(1_000, 3 * CAPACITY, CAPACITY).maxQueueLength()).isLessThan(1_000 * CAPACITY);
+        runLoad(2_000, 3 * CAPACITY, CAPACITY);
+        assertThat(runLoad(1_000, 3 * CAPACITY, CAPACITY).maxQueueLength()).isLessThan(400 * CAPACITY);
+    }
+
+    @Test
     void handlerThatIsSlowByNatureIsNotThrottled() {
         serviceMillis = 700;
         for (int rate = 1; rate < CAPACITY; rate++) {
