@@ -30,6 +30,10 @@ They were measured only together, on a machine that other work overloaded, and w
 | the same: log nodes' CPU per call, µs | 113 | 104 |
 | 12 isolations of the leader, load average 300: median time to a new leader, ms | 1,255 | 1,209 |
 
+With turns up to 2 ms apart, at a load average of 138, the log nodes took 72 µs per call against 77 for 0.1.0. An overloaded machine already
+makes few entries, so the spacing can gain only where commits take under 2 ms, which we could not measure. With a round trip of 8 ms we expect
+as many requests as before but twice the entries, so a shorter wait for more CPU. That is not measured either.
+
 Under load, the follower that gets batches is usually behind, and cannot win an election. A failover then waits for the other's timeout
 instead of the earlier of the two. The bound of two timeouts is unchanged.
 

@@ -68,3 +68,8 @@ The second row also has the cheaper steps and the shared memory of the same day,
 | 0.1.0 | 76 / 136 | 49 / 92 |
 | overlapped reads | 63 / 106 | not run |
 | and [the shorter commit](commit-path.md) | 53 / 101 | 39 / 73 |
+
+A second comparison, at a load average of 138, gave a p50 of 88 against 51 ms for 0.1.0, and 67 against 46 ms with both changes. Its p99s were
+the machine's stalls. Neither run can show whether the p99 is within 5 ms of the baseline's: that needs a commit of under 5 ms, as the shard sees it.
+
+One command with 9,999 sequential reading calls took 5-16 s at a load average of 150. On 0.1.0, at the same time, it had not ended after 60 s.

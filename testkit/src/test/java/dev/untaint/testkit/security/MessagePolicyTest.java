@@ -36,13 +36,17 @@ class MessagePolicyTest {
                         CallMessage.Invoke.class,
                         CallMessage.Deliver.class,
                         CallMessage.Confirm.class,
+                        CallMessage.CallerConfirm.class,
                         CallMessage.Probe.class,
                         CallMessage.ProbeReply.class,
                         ContextMessage.Join.class,
                         ContextMessage.JoinReply.class);
     }
 
-    /** The receiver waits for every id, from shard 0. Only an empty confirmation or the sender's own child can pass. */
+    /**
+     * The receiver waits for every id, from shard 0. Only an empty confirmation, or what concerns the sender's own call
+     * or child, can pass.
+     */
     private static Set<Class<?>> listPermittedTypes(int receiverId) {
         MessagePolicy policy = new MessagePolicy(receiverId, shardId -> "service-" + shardId, (_, _) -> 0);
         RandomGenerator random = new SplittableRandom(1);

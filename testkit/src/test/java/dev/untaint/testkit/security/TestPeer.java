@@ -15,6 +15,7 @@ import javax.net.ssl.SSLContext;
 
 /** Speaks the protocol between nodes to one node of a test's cluster, with any certificate. Not thread-safe. */
 final class TestPeer implements AutoCloseable {
+    private static final int PROTOCOL_VERSION = 2;
     private static final int READ_TIMEOUT_MILLIS = 30_000;
     private static final int HANDSHAKE = 0;
     private static final int MESSAGE = 1;
@@ -34,7 +35,7 @@ final class TestPeer implements AutoCloseable {
             writeFrame(
                     HANDSHAKE,
                     ByteBuffer.allocate(28 + clusterId.length)
-                            .putInt(1)
+                            .putInt(PROTOCOL_VERSION)
                             .putInt(cluster.getNode(senderName).getNodeId())
                             .putInt(receiver.getNodeId())
                             .putLong(System.nanoTime())
