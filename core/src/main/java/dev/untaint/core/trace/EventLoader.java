@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class EventLoader {
     private static final int MAX_SHARED_OFFSETS = 4;
 
-    final HistoryReader reader;
+    HistoryReader reader;
 
     private final TraceContext context;
     private final LargeRecordCache largeRecords = new LargeRecordCache();
@@ -132,8 +132,17 @@ final class EventLoader {
         return record != null && record.getEpoch() >= epoch;
     }
 
-    void clearCache() {
+    void clearLargeRecords() {
         largeRecords.clear();
+    }
+
+    /** A reader keeps large records outside the memory budget, so each of the many idle loaders gets an empty one. */
+    void replaceReader() {
+        reader = context.history.createReader();
+    }
+
+    long getAllocatedBytes() {
+        return largeRecords.getAllocatedBytes();
     }
 
     /** Fills {@link #ops} from the record at {@code offset}. Returns null if {@link #readKeyRecord} would. */

@@ -20,7 +20,8 @@ final class LargeRecordCache {
     /** Smaller records are cheaper to parse again. */
     static final int MIN_OP_COUNT = 64;
 
-    private static final int MAX_CACHED_OP_COUNT = 1 << 19;
+    private static final long MAX_CACHED_BYTES = 128 << 20;
+    private static final int BYTES_PER_OP = 128;
 
     /** One decoded record. */
     static final class Entry {
@@ -30,6 +31,7 @@ final class LargeRecordCache {
         private final List<Op> ops = new ArrayList<>();
         private final Map<String, IntArrayList> indexesByField = new HashMap<>();
         private final BitSet getAllIndexes = new BitSet();
+        private long allocatedBytes;
 
         private Entry(RecordHeader header, RecordView record) {
             this.header = header;
@@ -43,8 +45,19 @@ final class LargeRecordCache {
                 } else if (op instanceof Op.GetAll) {
                     getAllIndexes.set(ops.size());
                 }
+                allocatedBytes += BYTES_PER_OP + getPayloadBytes(op);
                 ops.add(op);
             }
+        }
+
+        private static long getPayloadBytes(Op op) {
+            return switch (op) {
+                case Op.Write write ->
+                    (long) EventBlock.getValueBytes(write.before()) + EventBlock.getValueBytes(write.after());
+                case Op.Send send -> send.input().length;
+                case Op.Emit emit -> emit.payload().length;
+                default -> 0;
+            };
         }
 
         /** Adds the operations on {@code field} to {@code result}, with the get_alls around them. */
@@ -65,7 +78,7 @@ final class LargeRecordCache {
     }
 
     private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
-    private int cachedOpCount;
+    private long cachedBytes;
 
     @Nullable Entry findEntry(long offset) {
         return entries.getAndMoveToLast(offset);
@@ -74,16 +87,20 @@ final class LargeRecordCache {
     /** Decodes a record that is not cached, and evicts the least recently used ones to make room. */
     Entry addEntry(long offset, RecordHeader header, RecordView record) {
         Entry entry = new Entry(header, record);
-        while (!entries.isEmpty() && cachedOpCount + entry.ops.size() > MAX_CACHED_OP_COUNT) {
-            cachedOpCount -= entries.removeFirst().ops.size();
+        while (!entries.isEmpty() && cachedBytes + entry.allocatedBytes > MAX_CACHED_BYTES) {
+            cachedBytes -= entries.removeFirst().allocatedBytes;
         }
-        cachedOpCount += entry.ops.size();
+        cachedBytes += entry.allocatedBytes;
         entries.put(offset, entry);
         return entry;
     }
 
+    long getAllocatedBytes() {
+        return cachedBytes;
+    }
+
     void clear() {
         entries.clear();
-        cachedOpCount = 0;
+        cachedBytes = 0;
     }
 }

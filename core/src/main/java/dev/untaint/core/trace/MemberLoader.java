@@ -58,8 +58,9 @@ final class MemberLoader {
     /** Loads steps in the tail, whose requests were loaded before. Returns the work done. */
     long loadSteps(LongArrayList offsets) {
         createTasks(1);
+        HistoryReader reader = context.history.createReader();
         for (int index = 0; index < offsets.size(); index++) {
-            tasks.getFirst().loadStep(offsets.getLong(index), Ids.NONE);
+            tasks.getFirst().loadStep(reader, offsets.getLong(index), Ids.NONE);
         }
         return mergeResults(1);
     }
@@ -89,17 +90,17 @@ final class MemberLoader {
         long firstWriteOffset = Long.MAX_VALUE;
 
         private final TraceContext context;
-        private final HistoryReader reader;
         private final LongArrayList offsets = new LongArrayList();
         private final LongArrayList foundIds = new LongArrayList();
 
         Task(TraceContext context) {
             this.context = context;
-            this.reader = context.history.createReader();
             Arrays.setAll(writesByPartition, _ -> new MemberWrites());
         }
 
         void loadMembers(long[] requestIds, int from, int to) {
+            // A reader that outlived the phase would keep large records outside the memory budget.
+            HistoryReader reader = context.history.createReader();
             long fromOffset = context.history.findFirstOffset(Ids.getTimeMillis(requestIds[from]));
             offsets.clear();
             foundIds.clear();
@@ -107,12 +108,12 @@ final class MemberLoader {
                     Arrays.copyOfRange(requestIds, from, to), fromOffset, context.endOffset, offsets, foundIds);
             for (int index = 0; index < offsets.size(); index++) {
                 reader.prefetchFrom(offsets, index);
-                loadStep(offsets.getLong(index), foundIds.getLong(index));
+                loadStep(reader, offsets.getLong(index), foundIds.getLong(index));
             }
         }
 
         /** If {@code requestId} is given, ignores the step of another request, which is its sender. */
-        void loadStep(long offset, long requestId) {
+        void loadStep(HistoryReader reader, long offset, long requestId) {
             RecordView step = reader.read(offset);
             if (step == null || (requestId != Ids.NONE && step.getRequestId() != requestId)) {
                 return;

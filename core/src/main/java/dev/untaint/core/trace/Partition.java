@@ -79,6 +79,7 @@ final class Partition implements MemberWrites.Visitor {
             }
         }
         fold.loader.clearSharedOffsets();
+        fold.loader.replaceReader();
         fold.addWork(stepCount);
     }
 
@@ -124,6 +125,7 @@ final class Partition implements MemberWrites.Visitor {
                 uncheckedScans.remove(keyRow);
             }
         }
+        fold.loader.replaceReader();
     }
 
     /** Queues the fields of a step in the tail. A clean field stays clean, unless the step is an earlier member's. */
@@ -158,6 +160,7 @@ final class Partition implements MemberWrites.Visitor {
     }
 
     void evictEvents() {
+        fold.loader.clearLargeRecords();
         timelineBytes = 0;
         for (Timeline timeline : timelines.values()) {
             timeline.evictEvents();
@@ -171,6 +174,7 @@ final class Partition implements MemberWrites.Visitor {
                 + compensations.getAllocatedBytes()
                 + fold.keyScans.getAllocatedBytes()
                 + counters.getAllocatedBytes()
+                + fold.loader.getAllocatedBytes()
                 + timelineBytes;
     }
 

@@ -191,6 +191,7 @@ final class Partitions {
         workers.runTasks(gaps.size(), pageRecords, task -> {
             summaries[task] = new CounterSummary();
             pages[task] = loaders.get(task).summarizeRecords(name, gaps.get(task), pageRecords, summaries[task]);
+            loaders.get(task).replaceReader();
         });
         long work = 0;
         for (int task = gaps.size() - 1; task >= 0; task--) {
@@ -229,7 +230,8 @@ final class Partitions {
                 }
                 blocks[blockIndex] = block;
             }
-            loaders.get(task).clearCache();
+            loaders.get(task).clearLargeRecords();
+            loaders.get(task).replaceReader();
         });
         partition.insertBlocks(timeline, Arrays.asList(blocks), offsets.size());
         return offsets.size();

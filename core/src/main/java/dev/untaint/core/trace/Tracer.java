@@ -127,7 +127,7 @@ public final class Tracer {
         }
         boolean idle = refusal.isEmpty() && isIdle(input);
         if (idle && work > 0) {
-            partitions.getAll().forEach(partition -> partition.fold.loader.clearCache());
+            partitions.getAll().forEach(partition -> partition.fold.loader.clearLargeRecords());
         }
         return createOutput(createChunks(input, idle), idle);
     }
