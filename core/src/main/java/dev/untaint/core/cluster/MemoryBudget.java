@@ -29,17 +29,19 @@ public final class MemoryBudget {
             return maxBytes;
         }
 
-        /**
-         * Records the memory in use, even beyond the budget, unless the reservation is closed.
-         *
-         * @return the bytes of all other reservations
-         */
-        public long resize(long newByteCount) {
+        /** Returns the bytes of all other reservations. */
+        public long getOtherBytes() {
             synchronized (MemoryBudget.this) {
-                long otherBytes = reservedBytes - byteCount;
+                return reservedBytes - byteCount;
+            }
+        }
+
+        /** Records the memory in use, even beyond the budget, unless the reservation is closed. */
+        public void resize(long newByteCount) {
+            synchronized (MemoryBudget.this) {
+                long otherBytes = getOtherBytes();
                 byteCount = closed ? 0 : newByteCount;
                 reservedBytes = otherBytes + byteCount;
-                return otherBytes;
             }
         }
 

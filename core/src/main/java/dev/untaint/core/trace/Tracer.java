@@ -121,10 +121,6 @@ public final class Tracer {
                 refusal = shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
             }
         }
-        if (!refusal.isEmpty()) {
-            // The caller drops the tracer. Others that grow at the same time need not be refused too.
-            memory.close();
-        }
         boolean idle = refusal.isEmpty() && isIdle(input);
         if (idle && work > 0) {
             partitions.getAll().forEach(partition -> partition.fold.loader.clearLargeRecords());
@@ -146,13 +142,20 @@ public final class Tracer {
     private String reserveMemory() {
         long byteCount = getAllocatedBytes();
         long maxBytes = memory.getMaxBytes();
-        if (byteCount + memory.resize(byteCount) > maxBytes - maxBytes / EVICTION_MARGIN_DIVISOR
+        if (byteCount + memory.getOtherBytes() > maxBytes - maxBytes / EVICTION_MARGIN_DIVISOR
                 && byteCount - evictionBytes > maxBytes / EVICTIONS_PER_BUDGET) {
             partitions.evictEvents();
             byteCount = getAllocatedBytes();
             evictionBytes = byteCount;
         }
-        return Refusals.checkMemory(context.members, byteCount, memory.resize(byteCount), maxBytes);
+        long otherBytes = memory.getOtherBytes();
+        if (byteCount + otherBytes <= maxBytes || context.job.frozen()) {
+            memory.resize(byteCount);
+        } else {
+            // The caller drops this tracer, so others that grow at the same time need not be refused too.
+            memory.close();
+        }
+        return Refusals.checkMemory(context.members, byteCount, otherBytes, maxBytes);
     }
 
     private boolean isIdle(TraceInput input) {
