@@ -14,6 +14,7 @@
     <module>client</module>
     <module>transport</module>
     <module>metrics</module>
+    <module>rocksdb</module>
     <module>runtime</module>
     <module>replication</module>
     <module>history</module>
@@ -174,6 +175,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-rocksdb</artifactId>
+        <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

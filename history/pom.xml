@@ -18,8 +18,8 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-rocksdb</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -22,8 +22,8 @@
       <artifactId>untaint-transport</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-rocksdb</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -40,10 +40,11 @@ class ArchitectureTest {
         "config, core",
         "client, core config",
         "transport, core config",
-        "history, core",
+        "rocksdb, ''",
+        "history, core rocksdb",
         "replication, core",
         "metrics, ''",
-        "runtime, api core config transport metrics",
+        "runtime, api core config transport metrics rocksdb",
         "server, core config transport metrics history replication",
         "launcher, api core config client runtime server"
     })

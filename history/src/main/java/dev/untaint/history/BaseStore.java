@@ -7,6 +7,7 @@ import dev.untaint.core.history.CorruptHistoryException;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.StoreLayout;
+import dev.untaint.rocksdb.NativeLibrary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -215,7 +216,7 @@ final class BaseStore implements AutoCloseable {
             throw new IllegalStateException("the history is closed");
         }
         if (options == null) {
-            RocksDB.loadLibrary();
+            NativeLibrary.load();
             options = new Options()
                     .setCreateIfMissing(true)
                     .setMaxOpenFiles(MAX_OPEN_FILES)

@@ -1,12 +1,12 @@
 package dev.untaint.runtime.store;
 
+import dev.untaint.rocksdb.NativeLibrary;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
 
 /** RocksDB's settings for a process that shares its machine with many others: about 50 MiB and two threads. */
@@ -17,7 +17,7 @@ final class DatabaseOptions implements AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
 
     static {
-        RocksDB.loadLibrary();
+        NativeLibrary.load();
     }
 
     private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES, 0);
