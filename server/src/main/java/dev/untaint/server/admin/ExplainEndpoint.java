@@ -1,11 +1,6 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.core.history.Index;
-import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -18,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,30 +158,11 @@ final class ExplainEndpoint {
 
     /** Returns the last member that wrote the call's field, or {@link Ids#NONE}. */
     private static long findLastWriter(Context context, GroupClosure source) {
-        String service = Parameters.require(context, "service");
-        String key = Parameters.require(context, "key");
-        String field = Parameters.require(context, "field");
-        GroupHistory history = new GroupHistory(source.history(), source.topology());
-        AtomicLong writerId = new AtomicLong(Ids.NONE);
-        Closure closure = source.closure();
-        history.visitBackward(
-                Index.FIELD,
-                Terms.ofField(service, key, field),
-                true,
-                closure.firstOffset(),
-                closure.endOffset(),
-                stored -> {
-                    if (stored.record() instanceof StreamRecord.Step step
-                            && step.key().equals(key)
-                            && history.getShard(stored).service().equals(service)
-                            && step.ops().stream()
-                                    .anyMatch(op -> op instanceof Op.Write write
-                                            && write.field().equals(field))
-                            && closure.contains(step.request().id())) {
-                        writerId.set(step.request().id());
-                    }
-                    return writerId.get() == Ids.NONE;
-                });
-        return writerId.get();
+        return new LastWriterSearch(
+                        source,
+                        Parameters.require(context, "service"),
+                        Parameters.require(context, "key"),
+                        Parameters.require(context, "field"))
+                .findWriter();
     }
 }

@@ -1,0 +1,106 @@
+package dev.untaint.server.admin;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds the last member of a closure that wrote a field. It reads the field's newest writes first, and beyond a limit
+ * the members' writes instead, so its work is bounded by the closure however long the field's history is. One thread
+ * uses it, once.
+ */
+final class LastWriterSearch {
+    static final int MAX_SCANNED_WRITES = 16_384;
+
+    private final GroupClosure source;
+    private final Closure closure;
+    private final HistoryReader reader;
+    private final String service;
+    private final String key;
+    private final String field;
+    private final byte[] keyBytes;
+    private long writerId = Ids.NONE;
+    private int scannedCount;
+
+    LastWriterSearch(GroupClosure source, String service, String key, String field) {
+        this.source = source;
+        this.service = service;
+        this.key = key;
+        this.field = field;
+        closure = source.closure();
+        reader = source.history().createReader();
+        keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Returns the member's id, or {@link Ids#NONE}. */
+    long findWriter() {
+        new GroupHistory(source.history(), source.topology())
+                .visitBackward(
+                        Index.FIELD,
+                        Terms.ofField(service, key, field),
+                        true,
+                        closure.firstOffset(),
+                        closure.endOffset(),
+                        stored -> !recordIfWriter(stored) && ++scannedCount < MAX_SCANNED_WRITES);
+        if (scannedCount == MAX_SCANNED_WRITES) {
+            searchMembers();
+        }
+        return writerId;
+    }
+
+    /** Batches with later ids come first, because each writer that is found narrows the range for the others. */
+    private void searchMembers() {
+        long fromOffset = Math.max(closure.firstOffset(), source.history().getStartOffset());
+        LongArrayList offsets = new LongArrayList();
+        List<MemberBatch> batches = closure.batches().stream()
+                .filter(batch -> batch.size() > 0)
+                .sorted(Comparator.comparingLong(batch -> -batch.ids()[batch.size() - 1]))
+                .toList();
+        for (MemberBatch batch : batches) {
+            offsets.clear();
+            reader.findRequestWrites(batch.ids(), fromOffset, closure.endOffset(), offsets, new LongArrayList());
+            offsets.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
+            for (int index = 0; index < offsets.size(); index++) {
+                reader.prefetchFrom(offsets, index);
+                if (recordIfWriter(offsets.getLong(index))) {
+                    fromOffset = offsets.getLong(index) + 1;
+                    break;
+                }
+            }
+        }
+    }
+
+    private boolean recordIfWriter(long offset) {
+        RecordView view = reader.read(offset);
+        return view != null
+                && view.isStep()
+                && view.getKey().contentEquals(keyBytes)
+                && recordIfWriter(new StoredRecord(offset, reader.getShardId(), reader.getPosition(), view.decode()));
+    }
+
+    private boolean recordIfWriter(StoredRecord stored) {
+        if (stored.record() instanceof StreamRecord.Step step
+                && step.key().equals(key)
+                && source.topology().getShard(stored.shardId()).service().equals(service)
+                && step.ops().stream()
+                        .anyMatch(op ->
+                                op instanceof Op.Write write && write.field().equals(field))
+                && closure.contains(step.request().id())) {
+            writerId = step.request().id();
+            return true;
+        }
+        return false;
+    }
+}
