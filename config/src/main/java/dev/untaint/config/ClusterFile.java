@@ -86,6 +86,11 @@ public record ClusterFile(
         ConfigJson.write(file, root.setAll(ConfigJson.toObject(this)));
     }
 
+    /** Returns what two nodes must have in common to talk to each other. */
+    public String describeIdentity() {
+        return clusterId + settings.describeFixedSettings();
+    }
+
     public String readAdminToken() {
         try {
             String token = Files.readString(adminTokenFile).strip();

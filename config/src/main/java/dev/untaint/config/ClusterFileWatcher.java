@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Reloads the cluster file when it changes, which is how the new address of a replaced machine reaches its peers.
  *
  * <p>One virtual thread polls the file's attributes and calls the listener. Polling needs no inotify instance, of
- * which Linux allows 128 per user by default. An invalid file, or one of another cluster, is logged and ignored.
+ * which Linux allows 128 per user by default. An invalid file, or one with another {@code cluster_id} or
+ * {@code tracking_enabled}, is logged and ignored.
  */
 public final class ClusterFileWatcher implements AutoCloseable {
     public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -74,6 +75,10 @@ public final class ClusterFileWatcher implements AutoCloseable {
         try {
             ClusterFile next = ClusterFile.read(file);
             require(next.clusterId().equals(current.clusterId()), "cluster_id changed to %s", next.clusterId());
+            require(
+                    next.settings().trackingEnabled() == current.settings().trackingEnabled(),
+                    "tracking_enabled changed to %s",
+                    next.settings().trackingEnabled());
             if (!next.equals(current)) {
                 current = next;
                 LOG.info("Reloaded {}", file);

@@ -76,6 +76,11 @@ public record Settings(
         }
     }
 
+    /** Returns a suffix for handshakes, with each setting that never changes and is not at its default. */
+    public String describeFixedSettings() {
+        return trackingEnabled ? "" : " with tracking_enabled=false";
+    }
+
     /** Returns the scheme of every node's URL. */
     public String getUrlScheme() {
         return tlsEnabled ? "https" : "http";

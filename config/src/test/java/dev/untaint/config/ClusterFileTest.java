@@ -122,6 +122,12 @@ class ClusterFileTest {
             Thread.sleep(1_200);
             createCluster("other", 7200).write(file);
             Thread.sleep(1_200);
+            createCluster("one", 7400).write(file.resolveSibling("next.json"));
+            Files.writeString(
+                    file,
+                    Files.readString(file.resolveSibling("next.json"))
+                            .replaceAll("(\"tracking_enabled\" ?: ?)true", "$1false"));
+            Thread.sleep(1_200);
             createCluster("one", 7300).write(file);
 
             await().until(() -> !changes.isEmpty());

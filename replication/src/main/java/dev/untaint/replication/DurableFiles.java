@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
 /** Operations on a replica's directory. What they create or rename survives a power loss once they have returned. */
-final class DurableFiles {
+public final class DurableFiles {
     private DurableFiles() {}
 
     /** Fsyncs a file or a directory. */
@@ -26,7 +26,7 @@ final class DurableFiles {
     }
 
     /** Fsyncs {@code source} and renames it to {@code target} atomically. */
-    static void publishPath(Path source, Path target) throws IOException {
+    public static void publishPath(Path source, Path target) throws IOException {
         syncPath(source);
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         syncPath(getParent(target));

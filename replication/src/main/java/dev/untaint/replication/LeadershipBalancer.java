@@ -88,7 +88,7 @@ final class LeadershipBalancer {
                     options.preferredLeader(),
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         } catch (IOException | RuntimeException e) {
-            LOG.warn("{}: the leadership transfer failed: {}", options.groupName(), e.toString());
+            LOG.warn("{}: the leadership transfer was not confirmed: {}", options.groupName(), e.toString());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {

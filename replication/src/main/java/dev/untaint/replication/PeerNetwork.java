@@ -114,7 +114,8 @@ final class PeerNetwork implements Closeable {
     }
 
     private String formatHandshake(int replica) {
-        return "protocol " + PROTOCOL_VERSION + ", group " + options.getGroupUuid() + ", replica " + replica;
+        return "protocol " + PROTOCOL_VERSION + ", group " + options.getGroupUuid() + ", replica " + replica
+                + options.peerSettings();
     }
 
     private PeerConnection registerConnection(Socket socket, int replica, int readTimeoutMillis) throws IOException {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointThresholdBytes the bytes of applied entries after which a checkpoint is written; each entry counts
  *     4 KiB more than its size
  * @param tls null for plain TCP
+ * @param peerSettings describes the settings on which the replicas must agree; a peer with another text is refused
  */
 public record ReplicaOptions(
         Path directory,
@@ -29,7 +30,8 @@ public record ReplicaOptions(
         List<InetSocketAddress> peers,
         int preferredLeader,
         long checkpointThresholdBytes,
-        @Nullable PeerTls tls) {
+        @Nullable PeerTls tls,
+        String peerSettings) {
     public static final int REPLICA_COUNT = 3;
     public static final long DEFAULT_CHECKPOINT_THRESHOLD_BYTES = 64L << 20;
 
@@ -52,12 +54,20 @@ public record ReplicaOptions(
             List<InetSocketAddress> peers,
             int preferredLeader,
             long checkpointThresholdBytes) {
-        this(directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, null);
+        this(directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, null, "");
     }
 
-    public ReplicaOptions withTls(@Nullable PeerTls peerTls) {
+    public ReplicaOptions withPeerChecks(@Nullable PeerTls peerTls, String settings) {
         return new ReplicaOptions(
-                directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, peerTls);
+                directory,
+                clusterId,
+                groupName,
+                replica,
+                peers,
+                preferredLeader,
+                checkpointThresholdBytes,
+                peerTls,
+                settings);
     }
 
     UUID getGroupUuid() {

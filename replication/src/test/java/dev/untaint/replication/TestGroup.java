@@ -71,7 +71,8 @@ final class TestGroup implements AutoCloseable {
                 getPeers(replica),
                 PREFERRED_LEADER,
                 checkpointThresholdBytes,
-                null));
+                null,
+                ""));
     }
 
     void startAll() throws IOException {

@@ -159,14 +159,16 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     Handshake createHandshake(int receiverNodeId) {
-        return new Handshake(clusterFile.get().clusterId(), nodeId, receiverNodeId, incarnation, ++handshakeCount);
+        return new Handshake(
+                clusterFile.get().describeIdentity(), nodeId, receiverNodeId, incarnation, ++handshakeCount);
     }
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
     Peer authenticate(Handshake handshake, Channel channel) {
         ClusterFile cluster = clusterFile.get();
-        if (!handshake.clusterId().equals(cluster.clusterId())) {
-            throw new ProtocolViolationException("the peer's cluster id is not " + cluster.clusterId());
+        if (!handshake.clusterId().equals(cluster.describeIdentity())) {
+            throw new ProtocolViolationException(
+                    "the peer has another cluster_id or tracking_enabled; this node has " + cluster.describeIdentity());
         }
         if (handshake.receiverNodeId() != nodeId || handshake.senderNodeId() == nodeId) {
             throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"

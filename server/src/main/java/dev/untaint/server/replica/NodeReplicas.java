@@ -89,6 +89,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     public void start() throws IOException {
+        TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
         host.start(this);
         startReplica(
                 "log-" + config.group(),
@@ -132,8 +133,14 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 getPeers(port),
                 preferredLeader,
                 checkpointBytes);
-        replicas.add(
-                new Replica(name, RaftReplica.start(options.withTls(createPeerTls()), host.getLoop(), factory), port));
+        replicas.add(new Replica(
+                name,
+                RaftReplica.start(
+                        options.withPeerChecks(
+                                createPeerTls(), clusterFile.settings().describeFixedSettings()),
+                        host.getLoop(),
+                        factory),
+                port));
     }
 
     private @Nullable PeerTls createPeerTls() {
