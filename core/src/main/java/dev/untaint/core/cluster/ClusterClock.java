@@ -10,6 +10,7 @@ import java.util.function.IntSupplier;
  * different machines, so one wrong clock must not hide a forged request. It runs on the node's owner thread.
  */
 public final class ClusterClock {
+    /** Stands for an absent time in messages and commands. */
     public static final long UNKNOWN_MILLIS = 0;
 
     private static final long BROADCAST_MILLIS = 250;
@@ -35,24 +36,11 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns whether {@link #getMillis} is not ahead because of one wrong clock. That takes two sources, which a node
-     * lacks just after its start. A time from the future would stay in a shard's ids, and expire history early.
+     * Returns a time that one wrong clock cannot move ahead: the median of three sources, or the earlier of two. A time
+     * from the future would stay in a shard's ids, and expire history early. The result is absent until two sources
+     * have been heard, and present ever after.
      */
-    public boolean isReliable() {
-        int knownCount = 0;
-        for (RemoteClock source : sources) {
-            knownCount += source.isKnown() ? 1 : 0;
-        }
-        return knownCount >= 2;
-    }
-
-    /** Returns {@link #getMillis} if it is reliable, and otherwise {@link #UNKNOWN_MILLIS}. */
-    public long getReliableMillis() {
-        return isReliable() ? getMillis() : UNKNOWN_MILLIS;
-    }
-
-    /** Without all three sources, returns the earliest: an id from the future cannot be taken back. */
-    public long getMillis() {
+    public OptionalLong findMillis() {
         long now = environment.clock().getMonotonicMillis();
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
@@ -67,15 +55,15 @@ public final class ClusterClock {
                 knownCount++;
             }
         }
-        if (knownCount == 0) {
-            return environment.clock().getWallMillis();
+        if (knownCount < 2) {
+            return OptionalLong.empty();
         }
-        return knownCount == sources.length ? sum - earliest - latest : earliest;
+        return OptionalLong.of(knownCount == sources.length ? sum - earliest - latest : earliest);
     }
 
     /**
      * Returns the latest time on which two sources agree, or nothing if no two do. A selector must end at this time.
-     * Just after a restart, {@link #getMillis} can follow one clock that is behind, which would hide recent forgeries.
+     * Just after a restart, {@link #findMillis} can follow one clock that is behind, which would hide recent forgeries.
      */
     public OptionalLong findAgreedMillis() {
         long now = environment.clock().getMonotonicMillis();

@@ -31,6 +31,11 @@ public record LogNodeContext(
         return environment.clock().getMonotonicMillis();
     }
 
+    /** Returns the cluster time for a message or a command: {@link ClusterClock#UNKNOWN_MILLIS} if it is absent. */
+    public long getClusterMillisOrUnknown() {
+        return clusterClock.findMillis().orElse(ClusterClock.UNKNOWN_MILLIS);
+    }
+
     public void send(int receiverNodeId, Message message) {
         environment.network().send(receiverNodeId, message);
     }

@@ -6,7 +6,6 @@ import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.message.ControlMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ final class CoordinatorLeader {
 
     private final LogNodeContext node;
     private final MetadataState state;
-    private final ReplicatedLog log;
+    private final CoordinatorTerm term;
     private final GroupReports groups;
     private final RepairScheduler scheduler;
     private final ProgressMonitor monitor;
@@ -31,10 +30,6 @@ final class CoordinatorLeader {
     private final PolicyControl policy;
     private final ReconcileLoop loop;
 
-    /** One entry for each unapplied proposal. The log applies them in order. */
-    private final ArrayDeque<Consumer<CommandResult>> callbacks = new ArrayDeque<>();
-
-    private Stamp stamp;
     private List<Object> sentVersion = List.of();
     private long directiveMillis;
 
@@ -42,33 +37,31 @@ final class CoordinatorLeader {
             LogNodeContext node,
             MetadataState state,
             ReplicatedLog log,
-            long term,
+            long termNumber,
             Map<Long, RepairProgress> progressByRepair) {
         this.node = node;
         this.state = state;
-        this.log = log;
-        stamp = new Stamp(term, 0);
-        groups = new GroupReports(node, state.getLayout());
-        layoutControl = new LayoutControl(node, state, groups, this::propose);
-        scheduler = new RepairScheduler(node, state, groups, this::createStamp, this::propose);
-        monitor = new ProgressMonitor(node, state, groups, scheduler, progressByRepair);
-        policy = new PolicyControl(node, state, groups, this::createStamp, this::propose);
+        term = new CoordinatorTerm(node, state, log, termNumber);
+        groups = term.groups;
+        layoutControl = new LayoutControl(term);
+        scheduler = new RepairScheduler(term);
+        monitor = new ProgressMonitor(term, scheduler, progressByRepair);
+        policy = new PolicyControl(term);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
 
     void propose(MetadataCommand command, Consumer<CommandResult> callback) {
-        callbacks.add(callback);
-        log.propose(stamp.term(), MetadataCommand.CODEC.encode(command));
+        term.propose(command, callback);
     }
 
     void onApplied(CommandResult result) {
-        callbacks.remove().accept(result);
+        term.onApplied(result);
         loop.requestRun();
     }
 
     void stop() {
         loop.stop();
-        callbacks.forEach(callback -> callback.accept(new CommandResult.Unavailable()));
+        term.failPendingProposals();
     }
 
     void onReport(int senderNodeId, ControlMessage.GroupReport report) {
@@ -91,7 +84,7 @@ final class CoordinatorLeader {
     }
 
     boolean isIdle() {
-        return callbacks.isEmpty()
+        return !term.hasPendingProposals()
                 && state.findCurrent() == null
                 && scheduler.getRuns().isEmpty()
                 && policy.streamRuns().findAny().isEmpty()
@@ -103,19 +96,14 @@ final class CoordinatorLeader {
         return policy;
     }
 
-    private Stamp createStamp() {
-        stamp = stamp.next();
-        return stamp;
-    }
-
     private void reconcile() {
-        if (!node.clusterClock().isReliable()) {
+        if (node.clusterClock().findMillis().isEmpty()) {
             return;
         }
         layoutControl.reconcile();
         scheduler.reconcile();
         policy.reconcile();
-        monitor.recordProgress(stamp.term());
+        monitor.recordProgress(term.number);
         sendDirectives();
     }
 
@@ -140,14 +128,14 @@ final class CoordinatorLeader {
         }
         sentVersion = version;
         directiveMillis = now;
-        long timeMillis = node.clusterClock().getMillis();
+        long timeMillis = term.getClusterMillis();
         long expireBeforeMillis = state.getRepairs().stream()
                         .filter(Repair::isOpen)
                         .mapToLong(Repair::createdMillis)
                         .reduce(policy.getPinnedMillis(timeMillis), Math::min)
                 - node.retentionMillis();
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
-        createStamp();
+        Stamp stamp = term.createStamp();
         // A group that is being added follows the members, and no run has a part for it.
         int receiverCount = Math.max(
                 groups.getGroupCount(),

@@ -2,13 +2,10 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LayoutState.Transfer;
-import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.LayoutReport;
 import dev.untaint.core.message.ControlMessage.TransferProgress;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Drives the layout change in progress for one term of the coordinator. The copy runs beside repairs. Only the handover
@@ -18,22 +15,16 @@ final class LayoutControl {
     /** After an aborted handover, the held calls and the repairs get this long before the next attempt. */
     private static final long RETRY_PAUSE_MILLIS = 4_000;
 
-    private final LogNodeContext node;
+    private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
-    private final BiConsumer<MetadataCommand, Consumer<CommandResult>> propose;
     private long retryMillis = Long.MIN_VALUE;
     private boolean proposing;
 
-    LayoutControl(
-            LogNodeContext node,
-            MetadataState state,
-            GroupReports groups,
-            BiConsumer<MetadataCommand, Consumer<CommandResult>> propose) {
-        this.node = node;
-        this.state = state;
-        this.groups = groups;
-        this.propose = propose;
+    LayoutControl(CoordinatorTerm term) {
+        this.term = term;
+        state = term.state;
+        groups = term.groups;
     }
 
     void reconcile() {
@@ -42,7 +33,7 @@ final class LayoutControl {
         if (transfer == null || proposing) {
             return;
         }
-        long now = node.getMonotonicMillis();
+        long now = term.node.getMonotonicMillis();
         if (!transfer.handingOver()) {
             if (describeWait(transfer).isEmpty() && now >= retryMillis) {
                 proposeCommand(new MetadataCommand.SetHandover(layout.sequence(), true));
@@ -105,6 +96,6 @@ final class LayoutControl {
 
     private void proposeCommand(MetadataCommand command) {
         proposing = true;
-        propose.accept(command, _ -> proposing = false);
+        term.propose(command, _ -> proposing = false);
     }
 }

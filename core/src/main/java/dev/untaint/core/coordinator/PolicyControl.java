@@ -1,7 +1,5 @@
 package dev.untaint.core.coordinator;
 
-import dev.untaint.core.cluster.LogNodeContext;
-import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.PolicyReport;
 import dev.untaint.core.record.ResubmissionProgress;
@@ -13,10 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,28 +34,19 @@ public final class PolicyControl {
 
     private record Run(RunControl control, long startMillis) {}
 
-    private final LogNodeContext node;
+    private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
-    private final Supplier<Stamp> createStamp;
-    private final BiConsumer<MetadataCommand, Consumer<CommandResult>> propose;
 
     /** By containment id. */
     private final Map<Long, Run> runs = new TreeMap<>();
 
     private boolean proposing;
 
-    PolicyControl(
-            LogNodeContext node,
-            MetadataState state,
-            GroupReports groups,
-            Supplier<Stamp> createStamp,
-            BiConsumer<MetadataCommand, Consumer<CommandResult>> propose) {
-        this.node = node;
-        this.state = state;
-        this.groups = groups;
-        this.createStamp = createStamp;
-        this.propose = propose;
+    PolicyControl(CoordinatorTerm term) {
+        this.term = term;
+        state = term.state;
+        groups = term.groups;
     }
 
     Stream<RunControl> streamRuns() {
@@ -97,7 +83,7 @@ public final class PolicyControl {
             return;
         }
         int epoch = state.getEpoch();
-        long timeMillis = node.clusterClock().getMillis();
+        long timeMillis = term.getClusterMillis();
         List<ControlMessage.Leader> leaders = groups.getLeaders();
         runs.values()
                 .removeIf(run -> !run.control.getSetup().leaders().equals(leaders)
@@ -111,7 +97,7 @@ public final class PolicyControl {
         for (Containment containment : traced) {
             RunControl run = runs.computeIfAbsent(containment.id(), _ -> startRun(containment, timeMillis)).control;
             if (run.getRefusal().isEmpty()) {
-                run.advance(false, node.getMonotonicMillis(), createStamp);
+                run.advance(false, term.node.getMonotonicMillis(), term::createStamp);
             } else {
                 proposeCommand(new MetadataCommand.RecordUntraced(containment.id(), run.getRefusal()));
             }
@@ -119,7 +105,7 @@ public final class PolicyControl {
     }
 
     private Run startRun(Containment containment, long timeMillis) {
-        long retentionMillis = node.retentionMillis();
+        long retentionMillis = term.node.retentionMillis();
         long retainedFromMillis =
                 timeMillis - retentionMillis + Math.min(retentionMillis / 10, MAX_RETENTION_MARGIN_MILLIS);
         var selector = new Selector(
@@ -130,13 +116,13 @@ public final class PolicyControl {
                 null);
         var setup = new ControlMessage.RunSetup(
                 containment.getRunRepairId(), state.getEpoch() + 1, selector, retainedFromMillis, groups.getLeaders());
-        var control = new RunControl(createStamp.get(), setup, groups, false, node.getMonotonicMillis());
+        var control = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());
         control.setRefreshMillis(REFRESH_MILLIS);
         return new Run(control, timeMillis);
     }
 
     ControlMessage.PolicyDirective createDirective() {
-        long doneAfterMillis = node.clusterClock().getMillis() - WATCH_AFTER_DONE_MILLIS;
+        long doneAfterMillis = term.getClusterMillis() - WATCH_AFTER_DONE_MILLIS;
         List<ControlMessage.Watch> watches = new ArrayList<>();
         for (Repair repair : state.getRepairs()) {
             String principal = repair.selector().principal();
@@ -229,7 +215,7 @@ public final class PolicyControl {
     private void proposeCommand(MetadataCommand command) {
         if (!proposing) {
             proposing = true;
-            propose.accept(command, _ -> proposing = false);
+            term.propose(command, _ -> proposing = false);
         }
     }
 }

@@ -21,16 +21,11 @@ final class ProgressMonitor {
     private final RepairScheduler scheduler;
     private final Map<Long, RepairProgress> progressByRepair;
 
-    ProgressMonitor(
-            LogNodeContext node,
-            MetadataState state,
-            GroupReports groups,
-            RepairScheduler scheduler,
-            Map<Long, RepairProgress> progressByRepair) {
+    ProgressMonitor(CoordinatorTerm term, RepairScheduler scheduler, Map<Long, RepairProgress> progressByRepair) {
         this.progressByRepair = progressByRepair;
-        this.node = node;
-        this.state = state;
-        this.groups = groups;
+        node = term.node;
+        state = term.state;
+        groups = term.groups;
         this.scheduler = scheduler;
     }
 

@@ -1,6 +1,5 @@
 package dev.untaint.core.coordinator;
 
-import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.FinishReport;
@@ -12,9 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +22,9 @@ final class RepairScheduler {
     /** Each run holds its closure in the memory of every group's leader. Other plans are traced again on demand. */
     private static final int MAX_PLAN_RUNS = 3;
 
-    private final LogNodeContext node;
+    private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
-    private final Supplier<Stamp> createStamp;
-    private final BiConsumer<MetadataCommand, Consumer<CommandResult>> propose;
     private final Map<Long, RunControl> runs = new TreeMap<>();
 
     /** The plans that were last looked at, the most recent last. */
@@ -38,17 +32,10 @@ final class RepairScheduler {
 
     private boolean proposing;
 
-    RepairScheduler(
-            LogNodeContext node,
-            MetadataState state,
-            GroupReports groups,
-            Supplier<Stamp> createStamp,
-            BiConsumer<MetadataCommand, Consumer<CommandResult>> propose) {
-        this.node = node;
-        this.state = state;
-        this.groups = groups;
-        this.createStamp = createStamp;
-        this.propose = propose;
+    RepairScheduler(CoordinatorTerm term) {
+        this.term = term;
+        state = term.state;
+        groups = term.groups;
     }
 
     Collection<RunControl> getRuns() {
@@ -88,7 +75,7 @@ final class RepairScheduler {
         for (Repair repair : state.getRepairs()) {
             RunControl run = runs.get(repair.id());
             if (repair.state() instanceof Repair.Unapplied
-                    && node.clusterClock().getMillis() - repair.createdMillis() > RepairStatus.PLAN_LIFETIME_MILLIS) {
+                    && term.getClusterMillis() - repair.createdMillis() > RepairStatus.PLAN_LIFETIME_MILLIS) {
                 proposeCommand(new MetadataCommand.Cancel(repair.id(), "the plan was not applied within 7 days"));
             } else if (run != null) {
                 advanceRun(repair, run, current != null && repair.id() == current.id());
@@ -125,16 +112,16 @@ final class RepairScheduler {
             runs.computeIfAbsent(
                     repair.id(),
                     _ -> new RunControl(
-                            createStamp.get(),
+                            term.createStamp(),
                             new ControlMessage.RunSetup(
                                     repair.id(),
                                     epoch + 1,
                                     repair.selector(),
-                                    repair.createdMillis() - node.retentionMillis(),
+                                    repair.createdMillis() - term.node.retentionMillis(),
                                     leaders),
                             groups,
                             current != null && repair.id() == current.id(),
-                            node.getMonotonicMillis()));
+                            term.node.getMonotonicMillis()));
         }
     }
 
@@ -144,7 +131,7 @@ final class RepairScheduler {
             return;
         }
         if (run.findPreparedAttempt() == null) {
-            run.advance(applying, node.getMonotonicMillis(), createStamp);
+            run.advance(applying, term.node.getMonotonicMillis(), term::createStamp);
         }
         TraceCounts counts = run.getCompleteCounts();
         Stamp attempt = run.findPreparedAttempt();
@@ -156,7 +143,7 @@ final class RepairScheduler {
                 keepPlanTraced(repair.id());
             }
             // The creation time is that of the later of two clocks, so it can be ahead of the cluster time.
-            long durationMillis = Math.max(0, node.clusterClock().getMillis() - repair.createdMillis());
+            long durationMillis = Math.max(0, term.getClusterMillis() - repair.createdMillis());
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis)));
         } else if (repair.state() instanceof Repair.Queued queued
                 && run.isCountedAfterApply()
@@ -189,12 +176,12 @@ final class RepairScheduler {
                                     .mapToLong(FinishReport::longestHoldMillis)
                                     .max()
                                     .orElse(0),
-                            node.clusterClock().getMillis())));
+                            term.getClusterMillis())));
         }
     }
 
     private void proposeCommand(MetadataCommand command) {
         proposing = true;
-        propose.accept(command, _ -> proposing = false);
+        term.propose(command, _ -> proposing = false);
     }
 }

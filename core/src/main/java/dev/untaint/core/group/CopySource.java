@@ -108,10 +108,7 @@ final class CopySource {
         Consumer<CopyPage> reply = page -> term.node.send(
                 senderNodeId,
                 new ControlMessage.CopyReply(
-                        transfer.id(),
-                        request.pageIndex(),
-                        term.node.clusterClock().getReliableMillis(),
-                        page));
+                        transfer.id(), request.pageIndex(), term.node.getClusterMillisOrUnknown(), page));
         Closure missing = term.state.getSavedClosures().stream()
                 .filter(closure -> closure.epoch() <= request.maxEpoch()
                         && !request.closureEpochs().contains(closure.epoch()))

@@ -29,7 +29,7 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
     public RecentMembers get() {
         for (Closure closure : term.state.getSavedClosures()) {
             if (closure.epoch() == term.state.getEpoch() && closure.epoch() > members.epoch()) {
-                members = selectMembers(closure, term.node.clusterClock().getMillis() - WINDOW_MILLIS, MAX_MEMBERS);
+                members = selectMembers(closure, term.node.getClusterMillisOrUnknown() - WINDOW_MILLIS, MAX_MEMBERS);
             }
         }
         return members;

@@ -82,7 +82,7 @@ final class StreamSession {
             }
             return;
         }
-        if (!term.node.clusterClock().isReliable()) {
+        if (term.node.clusterClock().findMillis().isEmpty()) {
             return; // The shard asks again.
         }
         StreamState stream = getState();
@@ -130,7 +130,7 @@ final class StreamSession {
                         stream.writerEpoch(),
                         stream.endPosition(),
                         stream.idLimitMillis(),
-                        term.node.clusterClock().getReliableMillis()));
+                        term.node.getClusterMillisOrUnknown()));
     }
 
     void onAppend(Append append) {
@@ -152,9 +152,7 @@ final class StreamSession {
             proposedSequence++;
             heardMillis = term.node.getMonotonicMillis();
             term.propose(
-                    new GroupCommand.AppendRecords(
-                            shard.id(), term.node.clusterClock().getReliableMillis(), append),
-                    () -> {
+                    new GroupCommand.AppendRecords(shard.id(), term.node.getClusterMillisOrUnknown(), append), () -> {
                         if (getState().sequence() != append.sequence()) {
                             close(); // The positions have a gap, so the shard must recover from the log.
                         }
@@ -179,7 +177,7 @@ final class StreamSession {
                             term.number,
                             stream.writerEpoch(),
                             stream.sequence(),
-                            term.node.clusterClock().getReliableMillis()));
+                            term.node.getClusterMillisOrUnknown()));
         });
     }
 

@@ -14,13 +14,23 @@ class ClusterClockTest implements Clock {
 
     @Test
     void givesNoTimeFromOneClock() {
-        assertThat(clock.getReliableMillis()).isEqualTo(ClusterClock.UNKNOWN_MILLIS);
+        assertThat(clock.findMillis()).isEmpty();
         addSample(0, 2 * NOW_MILLIS);
-        assertThat(clock.getReliableMillis()).isEqualTo(ClusterClock.UNKNOWN_MILLIS);
+        assertThat(clock.findMillis()).isEmpty();
         addSample(1, NOW_MILLIS);
-        assertThat(clock.getReliableMillis()).isEqualTo(NOW_MILLIS);
+        assertThat(clock.findMillis()).hasValue(NOW_MILLIS);
         addSample(2, NOW_MILLIS + 1);
-        assertThat(clock.getReliableMillis()).isEqualTo(NOW_MILLIS + 1);
+        assertThat(clock.findMillis()).hasValue(NOW_MILLIS + 1);
+    }
+
+    @Test
+    void givesNoAgreedTimeWhileOneOfTwoClocksIsBehind() {
+        addSample(0, NOW_MILLIS - 60_000);
+        addSample(1, NOW_MILLIS);
+        assertThat(clock.findMillis()).hasValue(NOW_MILLIS - 60_000);
+        assertThat(clock.findAgreedMillis()).isEmpty();
+        addSample(2, NOW_MILLIS + 1);
+        assertThat(clock.findAgreedMillis()).hasValue(NOW_MILLIS + 1);
     }
 
     private void addSample(int replica, long wallMillis) {

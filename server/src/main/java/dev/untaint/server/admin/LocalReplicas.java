@@ -33,9 +33,12 @@ final class LocalReplicas {
         this.replicas = replicas;
     }
 
+    /** Throws 503 until this node has heard the clocks of two metadata nodes. */
     long getClusterTimeMillis() {
-        return call(
-                result -> result.complete(replicas.getContext().clusterClock().getMillis()));
+        return call(result -> result.complete(replicas.getContext()
+                .clusterClock()
+                .findMillis()
+                .orElseThrow(() -> ApiException.createUnavailable("the cluster time is not known yet"))));
     }
 
     /** Returns the time at which a selector ends, or throws 503 while the metadata nodes' clocks do not confirm it. */

@@ -51,7 +51,7 @@ abstract class HostedMachine<T extends ReplicatedStateMachine> implements Checkp
     /** A leader without the cluster time grants no stream and starts no repair. */
     @Override
     public boolean isReadyToLead() {
-        return clusterClock.isReliable();
+        return clusterClock.findMillis().isPresent();
     }
 
     @Override
