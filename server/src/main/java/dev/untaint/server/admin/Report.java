@@ -88,7 +88,7 @@ final class Report implements AutoCloseable {
         }
     }
 
-    /** Returns the sections that are ready. They are started one after the other, the most urgent first. */
+    /** Returns the sections that are ready. {@code changes} and {@code exposed} each need a tracer, so run in turn. */
     ObjectNode createSummary() throws InterruptedException {
         ObjectNode json = Json.createObject()
                 .put("ready", false)
@@ -100,7 +100,10 @@ final class Report implements AutoCloseable {
                 .putNull("exposed");
         Duration timeout = POLL_TIMEOUT.dividedBy(3);
         try {
+            changes.start();
+            requests.start();
             json.putPOJO("changes", changes.getResult(timeout).summary());
+            exposed.start();
             json.putPOJO("requests", requests.getResult(timeout).summary());
             json.putPOJO("exposed", exposed.getResult(timeout).summary());
             return json.put("ready", true);

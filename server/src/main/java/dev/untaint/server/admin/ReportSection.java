@@ -46,7 +46,7 @@ final class ReportSection<T> implements AutoCloseable {
 
     /** Starts the computation if necessary, and returns its result, or throws 202 after {@code timeout}. */
     T getResult(Duration timeout) throws InterruptedException {
-        FutureTask<T> started = start();
+        FutureTask<T> started = getOrStartTask();
         try {
             return started.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException | CancellationException _) {
@@ -76,7 +76,12 @@ final class ReportSection<T> implements AutoCloseable {
         closeFiles();
     }
 
-    private synchronized FutureTask<T> start() {
+    /** Starts the computation unless it has started, or throws 202 if the section is closed. */
+    void start() {
+        var _ = getOrStartTask();
+    }
+
+    private synchronized FutureTask<T> getOrStartTask() {
         if (closed) {
             throw ApiException.createNotReady();
         }

@@ -8,7 +8,7 @@ import dev.untaint.core.message.InspectionMessage.Inspected;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
 import dev.untaint.core.repair.FeedItem;
-import dev.untaint.server.replica.ShardInspections;
+import dev.untaint.server.replica.ShardInspector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,14 +16,16 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the shards of one log group evaluate keys and effects, one batch at a time, so that a shard spends at most one
- * background thread on it. A shard that stays silent is not asked again, and its results are null. One thread uses this
- * at a time.
+ * Has the shards of one log group evaluate keys and effects. A shard has one batch in flight at a time, so it spends
+ * one background thread on this, and the shards work, or time out, in parallel. A shard that stays silent is not
+ * asked again, and its results are null. One thread uses this at a time, and runs the callbacks.
  */
 final class ShardEvaluator {
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
@@ -37,17 +39,27 @@ final class ShardEvaluator {
         final List<EffectPreview> effects = new ArrayList<>();
         final List<Consumer<EffectState>> effectCallbacks = new ArrayList<>();
         long bytes;
+
+        int getItemCount() {
+            return keys.size() + effects.size();
+        }
     }
 
-    private final ShardInspections inspections;
+    private record SentBatch(Batch batch, CompletableFuture<Optional<Inspected>> answer) {}
+
+    private final ShardInspector inspections;
     private final Set<ShardInfo> silentShards = new LinkedHashSet<>();
     private final Set<ShardInfo> shardsWithoutRules = new HashSet<>();
     private final Map<ShardInfo, Batch> batches = new LinkedHashMap<>();
+    private final Map<ShardInfo, SentBatch> sentBatches = new LinkedHashMap<>();
 
-    ShardEvaluator(ShardInspections inspections) {
+    ShardEvaluator(ShardInspector inspections) {
         this.inspections = inspections;
         inspections.inspectGroup(true, FIRST_TIMEOUT).forEach((shard, answer) -> {
-            if (answer.isPresent() && !answer.orElseThrow().hasRules()) {
+            if (answer.isEmpty()) {
+                // An empty batch, so that the second timeouts of all silent shards start now.
+                sendBatch(shard, new Batch());
+            } else if (!answer.orElseThrow().hasRules()) {
                 shardsWithoutRules.add(shard);
             }
         });
@@ -80,24 +92,39 @@ final class ShardEvaluator {
     /** Calls all remaining callbacks. */
     void flush() {
         batches.forEach(this::sendBatch);
+        // A silent shard that was only sent an empty batch is not waited for.
+        sentBatches.values().removeIf(sent -> sent.batch.getItemCount() == 0);
         batches.clear();
+        List.copyOf(sentBatches.keySet()).forEach(this::finishBatch);
     }
 
     private void addBytes(ShardInfo shard, Batch batch, long bytes) {
         batch.bytes += bytes;
-        if (batch.bytes >= MAX_BATCH_BYTES || batch.keys.size() + batch.effects.size() >= MAX_BATCH_ITEMS) {
+        if (batch.bytes >= MAX_BATCH_BYTES || batch.getItemCount() >= MAX_BATCH_ITEMS) {
             batches.remove(shard);
             sendBatch(shard, batch);
         }
     }
 
     private void sendBatch(ShardInfo shard, Batch batch) {
-        Inspected answer = silentShards.contains(shard)
-                ? null
-                : inspections
-                        .inspect(shard.id(), false, batch.keys, batch.effects, BATCH_TIMEOUT)
-                        .join()
-                        .orElse(null);
+        finishBatch(shard);
+        sentBatches.put(
+                shard,
+                new SentBatch(
+                        batch,
+                        silentShards.contains(shard)
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : inspections.inspect(shard.id(), false, batch.keys, batch.effects, BATCH_TIMEOUT)));
+    }
+
+    /** Waits for the shard's batch in flight, if it has one, and calls its callbacks. */
+    private void finishBatch(ShardInfo shard) {
+        SentBatch sent = sentBatches.remove(shard);
+        if (sent == null) {
+            return;
+        }
+        Batch batch = sent.batch;
+        Inspected answer = sent.answer.join().orElse(null);
         if (answer == null) {
             silentShards.add(shard);
         }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends questions to shards, and matches their answers. Thread-safe. A question is forgotten at its timeout. */
-public final class ShardInspections {
+public final class ShardInspections implements ShardInspector {
     /** How long to wait for the answer to a flush. A shard waits for its store for half of it. */
     public static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
 
@@ -35,7 +35,7 @@ public final class ShardInspections {
         this.owner = owner;
     }
 
-    /** Returns the answer, which is empty if the shard stays silent for {@code timeout}. */
+    @Override
     public CompletableFuture<Optional<Inspected>> inspect(
             int shardId,
             boolean flush,
@@ -52,7 +52,7 @@ public final class ShardInspections {
                 .whenComplete((_, _) -> pending.keySet().remove(question));
     }
 
-    /** Asks all shards of this node's group at once, without keys or effects, and waits for them. */
+    @Override
     public Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
         Map<ShardInfo, CompletableFuture<Optional<Inspected>>> futures = new LinkedHashMap<>();
         for (ShardInfo shard : node.topology().get().getShards()) {

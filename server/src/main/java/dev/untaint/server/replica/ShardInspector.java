@@ -1,0 +1,23 @@
+package dev.untaint.server.replica;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.message.InspectionMessage.Inspected;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the shards of one log group questions. An answer is empty if the shard stays silent for {@code timeout}. */
+public interface ShardInspector {
+    CompletableFuture<Optional<Inspected>> inspect(
+            int shardId,
+            boolean flush,
+            List<InspectionMessage.KeyPreview> keys,
+            List<InspectionMessage.EffectPreview> effects,
+            Duration timeout);
+
+    /** Asks all shards of the group at once, without keys or effects, and waits for them. */
+    Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout);
+}
