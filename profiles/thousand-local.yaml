@@ -16,7 +16,7 @@ population:
   listings_per_seller: 40
   buyers: 20000
 traffic:
-  requests_per_second: 300
+  requests_per_second: 150
   generator_threads: 1
   query_share: 0.8
   config_read_share: 0.3
@@ -35,7 +35,7 @@ traffic:
     set_payout_rate: 0.09
     set_setting: 0.01
 history:
-  commands: 20000
+  commands: 15000
   concurrency: 200
 attack:
   payout_rates: 90
@@ -45,7 +45,7 @@ attack:
   start_share: 0.02
   end_share: 0.98
 timing:
-  warmup_seconds: 10
+  warmup_seconds: 30
   baseline_seconds: 10
   lead_in_seconds: 2
   cooldown_seconds: 2
