@@ -28,7 +28,8 @@ memory is stable. The table has the ranges of three alternating runs, and each r
   address and patches its pointers, which copies the pages. A fixed address saves 28 MiB per process. The price is that the JVM's class
   metadata, though not native code or the stack, is at a predictable address.
 - **Wrong guess: that extracting RocksDB in each process costs noticeable time.** The difference is lost in the noise. Doing it once
-  saves 8 MiB per shard, and a killed shard no longer leaves a copy in `/tmp`.
+  saves 8 MiB per shard, and a killed shard no longer leaves a copy in `/tmp`. That covered only processes of `bin/untaint`: tests and
+  embedded shards left 13 GB, until `NativeLibrary` unlinked the copy after loading it. zstd and Netty already do, and LZ4 is inside RocksDB.
 - **Method profiles in the cache hurt here.** Every process then compiles the training run's hot methods as it starts. In single runs, a
   shard took 2.16 s of CPU with profiles and 1.82 s without.
 - `-XX:TieredStopAtLevel=1` lowered that from 2.16 s to 1.45 s in a single run. It gives up the optimizing compiler, so only the
