@@ -56,7 +56,7 @@ Child requests still wait for their own writes before a call. No client waits fo
 6. **A lost confirmation costs time, or the call.** The callee asks again every 250 ms. A caller that has restarted or failed refuses, and the step is
    discarded. A reservation that delays other commands ends after 2 s.
 
-`ConfirmationScheduleTest` scripts 1, 4 and 6, and `PlantedBugTest` shows that random runs detect a false confirmation. 22,000 seeds passed, and 3,000 with growth.
+`ConfirmationScheduleTest` scripts 1, 4 and 6, and `PlantedBugTest` shows that random runs detect a false confirmation. 42,000 seeds passed, and 3,000 with growth.
 
 ## Measurement
 
