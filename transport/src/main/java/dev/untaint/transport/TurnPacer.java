@@ -5,7 +5,7 @@ package dev.untaint.transport;
  * Events then arrive in batches, and their senders need not wake this thread: see journal/turn-pacing.md. Confined to
  * the event loop.
  *
- * <p>The interval is a multiple of the time by which the loop's sleeps overrun, which is its wait for a core. On an
+ * <p>The interval grows with the time by which the loop's sleeps overrun, which is its wait for a core. On an
  * idle machine the interval is 0, and one minimal sleep per window keeps the estimate current.
  *
  * <p>A window is paced only if the one before it had at least one event per interval, so a lightly loaded node adds no
@@ -21,7 +21,11 @@ final class TurnPacer {
     /** The overrun on an idle machine: timer slack, and the wake-up of a halted core. */
     private static final long IDLE_OVERRUN_NANOS = 100_000;
 
-    private static final int INTERVAL_PER_OVERRUN = 32;
+    /** Slight contention gives a fixed share of the maximum, so latency does not follow each change in load. */
+    private static final double PLATEAU_SHARE = 2.0 / 3;
+
+    private static final int SLOPE_BELOW_PLATEAU = 64;
+    private static final int SLOPE_ABOVE_PLATEAU = 16;
 
     private final long maxIntervalNanos;
     private long intervalNanos;
@@ -69,8 +73,9 @@ final class TurnPacer {
         }
         boolean starved = intervalNanos > 0 && windowEventCount * intervalNanos <= windowNanos;
         pausedWindowCount = starved ? PAUSE_WINDOWS : Math.max(0, pausedWindowCount - 1);
-        long nextNanos =
-                Math.clamp(INTERVAL_PER_OVERRUN * (meanOverrunNanos - IDLE_OVERRUN_NANOS), 0, maxIntervalNanos);
+        long waitNanos = Math.max(0, meanOverrunNanos - IDLE_OVERRUN_NANOS);
+        long lowerNanos = Math.min(SLOPE_BELOW_PLATEAU * waitNanos, (long) (PLATEAU_SHARE * maxIntervalNanos));
+        long nextNanos = Math.clamp(SLOPE_ABOVE_PLATEAU * waitNanos, lowerNanos, maxIntervalNanos);
         intervalNanos = pausedWindowCount == 0 && windowEventCount * nextNanos > windowNanos ? nextNanos : 0;
         probeDue = windowEventCount * maxIntervalNanos > windowNanos;
         windowEventCount = 0;

@@ -28,6 +28,15 @@ class TurnPacerTest {
     }
 
     @Test
+    void keepsOneIntervalUnderSlightContention() {
+        for (long overrunNanos : new long[] {130_000, 175_000}) {
+            long expectedCount = SECOND_NANOS / (2 * MAX_INTERVAL_NANOS / 3 + overrunNanos);
+            assertThat((long) countTurns(pacer, HEAVY_GAP_NANOS, overrunNanos, true))
+                    .isBetween(expectedCount - 2, expectedCount + 2);
+        }
+    }
+
+    @Test
     void neverDelaysWithAMaximumOfZero() {
         assertThat(countTurns(new TurnPacer(0, 0), HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
                 .isEqualTo(20_000);
