@@ -195,6 +195,24 @@ class TransportTest {
     }
 
     @Test
+    void discardsAHandshakeThatIsOlderThanAClosedConnection() throws IOException {
+        startNode(1, TransportOptions.DEFAULT);
+        int port = cluster.getNode(1).port();
+        try (Socket stale = new Socket(LOOPBACK, port);
+                Socket newer = new Socket(LOOPBACK, port)) {
+            writeFrame(newer, new Handshake("cluster-a", 2, 1, 7, 2).toFrame());
+            assertThat(readFrameType(newer)).isEqualTo(FrameType.HANDSHAKE);
+            writeFrame(newer, FrameType.GOODBYE.writeHeader(Unpooled.buffer(), 0));
+            assertThat(readFrameType(newer)).isEqualTo(FrameType.GOODBYE);
+
+            writeFrame(stale, new Handshake("cluster-a", 2, 1, 7, 1).toFrame());
+
+            stale.setSoTimeout(10_000);
+            assertThat(stale.getInputStream().readAllBytes()).isEmpty();
+        }
+    }
+
+    @Test
     void dropsAndReportsMessagesBeyondTheLimits() {
         TestNode sender = startNode(0, new TransportOptions(ConnectionLimits.DEFAULT, 2_000, 2_500, 4_000));
         TestNode receiver = startNode(1, TransportOptions.DEFAULT);
