@@ -23,3 +23,17 @@ failover, left the leader on the wrong machine for good.
 - **The stable period doubles with each attempt.** A preferred machine that passes the check but cannot hold leadership under load would
   otherwise cost a failover every 5 s.
 - A repair that is created during a transfer starts its run again, a few milliseconds into it.
+
+## The pause
+
+Three log nodes and two shards ran as processes, on a machine with a load average of about 60. Four clients sent commands, with a median
+latency of 8 to 14 ms. We killed and restarted the preferred replica three times, so each new leader ran cold code. No command failed.
+
+| transfer | took, ms | slowest command, ms | note |
+|---|---|---|---|
+| 1 | 97 | 228 | |
+| 2 | 77 | 198 | An earlier attempt gave up, because entries were still in flight after 100 ms. |
+| 3 | 323 | 1,177 | A thousand other JVMs had begun to start. |
+
+It was not measured on an idle machine or at peak load. In the [run with 1,000 shards](thousand-processes.md), all four groups lost their
+leader, and were back on their preferred replicas 9 s after the elections.
