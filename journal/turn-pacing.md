@@ -45,3 +45,19 @@ derives the interval from how far its sleeps overrun, which is the wait for a co
 and raises the query p50 from 2.9 to 5.7 ms. Log nodes are not paced, because each link of a taint chain that crosses groups would pay the delay.
 
 `-Duntaint.maxTurnIntervalMicros=0` turns it off.
+
+## With shared memory
+
+[Cheaper calls](shared-memory.md) shortened the wait for a core, and the loops spent the saving on more turns. These are single unverified
+runs on an idle 32-core machine, with `x` for the overrun less 100 µs. The turns and cores are those of the 78 loops that are not gateways.
+
+| requests/s | interval | turns/s | cores | query / command p99, ms |
+|---|---|---|---|---|
+| 30,000 | 16x, at most 2 ms | 74,000 | 8.9 | 24 / 84 |
+| 30,000 | 64x, at most 2 ms | 37,000 | 7.8 | 29 / 74 |
+| 30,000 | 32x, at most 3 ms; a later commit, and the host took CPU time | 26,000 | 7.9 | 47 / 100 |
+| 45,000 | 16x, at most 2 ms | 48,000 | 9.2 | 39 / 118 |
+| 45,000 | 64x, at most 3.5 ms | 23,000 | 7.4 | 45 / 109 |
+
+So a turn costs 30-70 µs, and longer intervals can shorten commands, probably because the log's threads then get a core sooner. But 3 ms
+raised the latency while 11 cores were idle. The interval is now 64x up to 2 ms, and stays there until 16x exceeds it, up to 3 ms.
