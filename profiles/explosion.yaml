@@ -41,7 +41,7 @@ attack:
   start_share: 0.02
   end_share: 0.98
 timing:
-  warmup_seconds: 15
+  warmup_seconds: 50
   baseline_seconds: 20
   lead_in_seconds: 5
   cooldown_seconds: 3
