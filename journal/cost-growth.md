@@ -30,6 +30,8 @@ not read, and costs only index probes ([history-store.md](history-store.md)).
 Nine more additions per command, to the balances and to the one counter, are 9 million more records on dirty fields. They took 1.3 s
 and about 3.9 CPU-seconds more. One thread folds the counter, so that bounds the time: about 0.28 µs per record.
 
+With [counters](tracer-counters.md) they take 0.54 s and 2.8 CPU-seconds more, on all threads and without memory.
+
 ## The chain
 
 A link costs 0.6-0.7 ms: a message to the other group's leader, a hand-off to a tracer thread and back, and a report to the coordinator.

@@ -23,3 +23,28 @@ The p99 that remains is mostly the collector's pauses.
   sequence. The limit is now 3 MiB, and each record counts 192 bytes more.
 - **Staging is not paced**, but by its window of 16 chunks. When a million fields arrive at once, queries wait 13 ms (p50) for 0.7 s. In a repair,
   most of them arrive over the whole trace.
+
+## The tracer
+
+The tracer had a fixed number of threads, so on a saturated machine it took as many shares of the CPU. Lower priorities are no way out: a
+starved thread delays every safepoint of its JVM ([history-store.md](history-store.md)).
+
+Its threads now read their wait for a core from `/proc/thread-self/schedstat`. If that is a quarter of their time or more, `ThreadLimit` cuts
+the threads of a parallel phase in proportion, down to an eighth of the cores and at least one. Below a tenth it adds one. The difference
+between elapsed and CPU time would also count page faults, and would slow a trace with a cold cache for nothing. Results do not depend on the limit.
+
+All runs were on 8 pinned cores of a machine with other work, so they are rough. `-Duntaint.tracer.coresPerPacedThread=1` turns pacing off.
+
+| | unpaced | paced |
+|---|---|---|
+| the checker's closed loop, `basic` at scale 4: untainted throughput, 2 runs | 0.50, 0.41 | 0.66, 0.53 |
+| the same: seconds of repair | 3.6, 4.0 | 3.5, 4.2 |
+| `TracerBenchmark -Ddirty=9`, 12 threads beside 8 busy loops: cores that the tracers took | 1.4-1.9 | 0.8-1.2 |
+| the same: seconds | 2.7-3.6 | 4.0-5.3 |
+| 12 threads without the loops, at a load average above 40: seconds | 0.7-1.4 | 1.6-2.4 |
+| 8 threads, at a load average of about 25: seconds, median (range) | 1.14 (0.93-1.38) | 1.15 (0.94-1.42) |
+
+The closed loop still misses 0.70. We did not separate the remaining causes: two leaders keep a thread each, and in repairs this short every
+JVM also compiles, and the fence counts. A duty cycle below one thread was not tried, because it would lengthen the fenced round too.
+
+Reading the statistics around every phase took 2.6% of the tracer's CPU. A thread now reads them at most every 10 ms.

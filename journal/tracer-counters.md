@@ -39,7 +39,7 @@ wait for memory. Prefetching gained as much again.
 
 ## Limits
 
-- A counter still costs one read for each record, about 0.2 µs, spread over the threads. To cost only its members, it needs this summary in
+- A counter still costs one read for each record, about 0.3 µs, spread over the threads. To cost only its members, it needs this summary in
   the index, for each field and run. That changes the stored format and adds work to every append, and was not built.
 - One `get` by a command, ever since the first tainted write, sends the whole field to a timeline. Queries do not: they are in no index.
   If that happens in the fenced round, the attempt may be aborted and repeated.

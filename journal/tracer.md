@@ -83,8 +83,15 @@ load average of 45 to 160, which inflates them, and the same code varied by 30%.
 | prefetching 64 records at a time, and the store's batch lookup of members | 24, 29 | 263 MiB |
 | a timeline's values and operations stay encoded, instead of five objects for each operation | 21, 22, 22, 23, 26, 26, 27, 28, 30 | 172 MiB |
 
-That is about 40% less, short of the half that we wanted. The profile is now flat: touching records 16%, index lookups 19%, copying 6%, the
-member set 6%. Prefetching had [failed before](many-machines.md); this one loads 64 records in a loop that does nothing else.
+Three alternating runs of the old and the final code, on 8 pinned cores of the busy machine:
+
+| trace | before, CPU s | after, CPU s |
+|---|---|---|
+| a JVM's first; after the warm-up in the final code | 69.9, 57.1, 56.1 | 31.3, 30.2, 32.6 |
+| its second | 46.2, 48.8, 49.3 | 23.5, 21.5, 23.8 |
+
+The profile is now flat: touching records 16%, index lookups 19%, copying 6%, the member set 6%.
+Prefetching had [failed before](many-machines.md); this one loads 64 records in a loop that does nothing else.
 
 On 24 real groups, the first round for 2.3 million members took 3.7 s with these changes and [the warm-up](tracer-warm-up.md), and 5.2 to
 7.9 s before. That is one run, with other changes to the repair in it.
@@ -99,10 +106,14 @@ Not tried:
 Each tracer had a budget of 60% of the heap, but a node runs up to three plans, a repair and its containments, and a plan's report builds
 a further tracer without any budget. They now share one budget.
 
-A test with real processes found two more ways to exhaust the heap: 1,500 fields of 64 KiB, three concurrent plans, and a heap of 320 MiB.
+A test with real processes has 1,500 fields of 64 KiB, three concurrent plans, and heaps of 320 and 768 MiB. There were further ways to exhaust them:
 
 - A phase was bounded in records, so it could load gigabytes of large values before the budget was checked. Bytes now count as work.
-- With that fixed, the node still died. Its own caches and three phases did not fit into the other 40%. The budget now leaves 512 MiB.
+- With that fixed, the node still died. We blamed its own caches, and made the budget leave 512 MiB. With 768 MiB it died again.
+- The cause was that each of a tracer's 56 readers cached up to 32 MiB of large records. A task now drops its reader when it ends.
+- Then all three plans were refused, although two fit: the refused one still counted while its message was built. It now leaves the budget first.
+
+With 768 MiB, two plans now complete and the third is refused by name. With 320 MiB, all are refused. No node dies.
 
 A phase still does not count the payloads of members' effects, and the search for exposed queries has a cache beside the budget.
 
