@@ -25,6 +25,45 @@ Only a layout clustered by field would avoid it: index runs that hold the operat
 the members' own steps, found by request id, would still be spread over time. It was not built. History that is older than the attack is
 not read, and costs only index probes ([history-store.md](history-store.md)).
 
+### The disk's roofline
+
+A small C program read a 2 GiB file through a mapping, after evicting it, on the 32-core machine. Each row is one run.
+
+| access | rate |
+|---|---|
+| sequential, by page faults in 8 threads or by `MADV_WILLNEED` | 1.2 to 1.5 GB/s |
+| single pages by page faults, with `MADV_RANDOM`: 1 thread, 8 threads | 10,000 and 27,000 pages/s |
+| single pages, all announced first with `MADV_WILLNEED` | 49,000 to 54,000 pages/s |
+
+So a random page costs as much as 25 KB in sequence. With a base of about 2.4 s, the target allows 3.1 s, including compilation.
+
+- The interleaved history is now read as 4,600 MiB, which takes 3.2 to 4.0 s in sequence.
+- No layout can separate the members' records from the others, because it is chosen before the attack is known. The 105,719 members each
+  have a ledger key of their own, and nearly each a listing. Clustered by the hash of the key, those lie on about 200,000 pages: 3.7 s.
+  Clustered by request, they lie on a page per member in each group, which is as many.
+
+The target therefore needs a disk with several GB/s, or several hundred thousand reads a second. No clustered layout was built.
+
+### Prefetching from the disk failed
+
+Each variant was a temporary patch. The figures are first traces of new JVMs after eviction, with other work on the machine and its disk.
+
+| variant | base, s | ten times the history, s | MiB read |
+|---|---|---|---|
+| page faults with the kernel's read-ahead (kept) | 2.7, 2.1, 2.5 | 5.9, 7.0, 6.7 | 4,610 |
+| 4 more threads read all data files from the start, to overlap the disk with compilation and tracing | 2.1, 2.1, 2.5 | 6.9, 6.2, 6.3 | 4,600 |
+| `MADV_HUGEPAGE` on every mapping | 2.5, 2.3, 2.9 | 9.8, 4.7, 10.8 | 4,620 |
+| `MADV_RANDOM` on data files, and `MADV_WILLNEED` for exactly the pages of each batch of 64 records | 3.9 | 14.0 | 2,980 |
+
+**Wrong guess:** that the needed pages are a small share. The exact variant still read almost two thirds of the bytes, in small requests.
+Overlap gained nothing that the noise does not hide: eight tracer threads that each fault 8 MiB already keep the disk busy.
+
+### Older history
+
+`-Dolder=4500000` puts the same amount before the attack. Its data files are not read, and it costs nothing that we can measure, warm or cold.
+In that history, the largest index run ends just before the attack. If a merge has joined older postings with the incident's, a cold lookup
+by field also reads that run's larger section. That case was not measured.
+
 ## Dirty fields
 
 Nine more additions per command, to the balances and to the one counter, are 9 million more records on dirty fields. They took 1.3 s

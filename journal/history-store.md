@@ -41,7 +41,8 @@ commands and 15 bytes per query read, 124 bytes per step come to 44 per call. Th
 
 The goal of well under 1 µs for a lookup with its read is met only for requests, at about 0.75 µs per record. A field
 costs about 1.4 µs per record. The likely cause is the chain of dependent misses in cache and TLB (filter, radix table,
-block table, block, record) on 4 KiB pages. Not tried: lookups of many fields in interleaved stages, and huge pages.
+block table, block, record) on 4 KiB pages. Not tried: lookups of many fields in interleaved stages.
+[Batches of requests and huge pages](batch-lookups.md) came later.
 
 ## Ten times more history
 
