@@ -1,7 +1,7 @@
 # How the cost of a repair grows
 
 The goal: ten times more history on untouched fields costs at most 1.3 times as much, also with a cold page cache. The figures
-are in [Performance](../docs/performance.md#how-the-cost-grows). The extra history is the worst case: nine untouched commands
+are in [Performance](../docs/performance.md#how-the-cost-grows). The interleaved history is the worst case: nine untouched commands
 follow each command of the incident, so members' records are spread over ten times as many pages.
 
 ## A wrong first result
@@ -9,6 +9,9 @@ follow each command of the incident, so members' records are spread over ten tim
 The first runs gave 1.6 to 2.0 times with a warm cache. The profile showed `MergingCursor` and `IndexSectionWriter`: the generator
 had outrun the merges, and each run reopened that backlog. With the merges finished, it is 1.27 times. What remains is 13 index
 runs to probe instead of 9, and cache misses in `SegmentReader.read`, which is the top method in both profiles (13-18%).
+
+With [batch lookups](batch-lookups.md) and the counter path, the medians are 0.70 s against 0.61 s. In CPU time they are 4.25 s against 3.35 s, which is
+1.27 times still. A set of runs at a load average of 60 to 75 gave 1.5 times in wall time and 1.3 in CPU time, so there is little margin.
 
 ## The cold cache: missed
 
