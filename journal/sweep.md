@@ -7,7 +7,7 @@ keys on each `ledger` shard, and a million emails on each `notification` shard. 
 `ledger` took 2.8 and 3.3 s, and `notification` 3.6 s, although an email needs nothing but a line in the report.
 
 `SweepBenchmark` runs one shard on RocksDB, in a new JVM. All figures here are from a 32-core machine at a **load average of 50 to 300**, so
-wall times are several times too long. Variants ran side by side, and CPU time is the better guide. It includes compilation.
+wall times are too long, and vary widely. Variants ran side by side, and CPU time is the better guide. It includes compilation.
 
 ## Compensations
 
@@ -83,5 +83,5 @@ For wide keys the profile is flat, at about 8 µs of the tracer's CPU per field.
 
 ## What is left
 
-Of the remaining CPU, about 40% is compilation, 20% reads, 15% the event loop, which mostly misses the CPU's caches, and 10% the store's
+At a load average of 20, a million keys take 4.5 s. That is 4.5 µs per field, and the aim was 1 to 2. Of the CPU, about 40% is compilation, 20% reads, 15% the event loop, which mostly misses the CPU's caches, and 10% the store's
 writes. On 264 shards, a `ledger` shard with 27,000 keys took about 1 s, while compilation saturated its machine.
