@@ -78,3 +78,6 @@ With [counters](tracer-counters.md) they take 0.54 s and 2.8 CPU-seconds more, o
 
 A link costs 0.6-0.7 ms: a message to the other group's leader, a hand-off to a tracer thread and back, and a report to the coordinator.
 On a machine at a load average of 60 to 145, the same chain took 37.6 s, because each link waits for a core several times.
+
+Version 0.1.0 took 13.9 s (11.5-14.5) on an idle machine. After the work on counters it took 16.3 s at a load average of about 20, and 26.3 s at
+more than 40, in one run each. Those runs cannot tell a regression from the load.
