@@ -30,8 +30,48 @@ We expected Ratis to matter most, but log nodes are under a quarter of the total
 consistent gain, and would delay every sequential write. We also expected short runs to do: the JVMs compile for about 1,000 core-seconds, which
 overloads the machine for the first minute, and made the first series useless.
 
-Not tried: shared memory between nodes, and several shards in one JVM, which would share their compiled code but changes the benchmark's cluster.
+Not tried: several shards in one JVM, which would share their compiled code but changes the benchmark's cluster.
 Tracking's extra latency comes from waiting for reads to be durable: see [overlapped-reads.md](overlapped-reads.md).
+
+## Second round
+
+A new profile of a typical shard had sockets and Netty at 35%, Jackson at 11%, compilation at 9%, the pacer's sleep at 5%, and query
+batches at 3%. Each row removes one change from the final code. It is one unverified window of 10 s after 45 s of warm-up, at 30,000
+requests/s on an idle 32-core machine. The cores are those of all 86 event loops, which took about 40,000 turns/s in each run.
+
+| variant | loops' cores | CPU per call, µs | query / command p99, ms |
+|---|---|---|---|
+| final code | 11.3 | 59.2 | 27 / 66 |
+| `--no-tracking` | 9.7 | 51.9 | 25 / 56 |
+| without [shared memory](shared-memory.md) | 15.4 | 74.6, with a stall | 479 / 513 |
+| without shared memory and write coalescing: one write per message | 16.5 | 78.7, with a stall | 687 / 682 |
+| without `PlainJson`: Jackson for all JSON | 13.4 | 68.0 | 33 / 83 |
+| each step ends in a task of its own | 11.6 | 64.5, and the host took CPU time | 34 / 89 |
+
+So shared memory saves 4.1 cores, `PlainJson` 2.1, and write coalescing on sockets 1.1. Coalescing gains little because a turn seldom has
+two messages for one peer. The gain of ending a step inline is within the noise.
+
+Three small changes were measured only together, at 45,000 requests/s: query reads encoded as they happen, second-chance eviction, and
+testing all ready rings before reading any. Background threads fell from 0.85 to 0.63 cores, and collection from 0.30 to 0.25. The loops
+did not change measurably, nor did `log_bytes_per_call`. The two runs were on different machines.
+
+JVM options, at 45,000 requests/s with turns of 3 ms, one run each. None was kept. The cores are those of the 78 shards that are not gateways.
+
+| options | loops | compilers | collector |
+|---|---|---|---|
+| none | 7.5 | 1.2 | 0.3 |
+| no tracking of virtual threads, and a longer allocation prefetch | 7.8 | 1.2 | 0.2 |
+| a young generation of 4 MB, to stay in the caches | 8.1 | 1.3 | 0.9 |
+| `-XX:CompileThresholdScaling=0.25` | 7.6 | 0.6 | 0.2 |
+| less inlining, and no loop unrolling | 8.1 | 0.5 | 0.2 |
+
+At 45,000 requests/s, a commit with turns of up to 3 ms used 46 µs per call and left 7 cores idle, with a command p99 of 133 ms.
+
+**An unexplained stall.** In 5 of the last 12 runs, all with changed options, both p99 figures were 400-700 ms, and the shards used about 20
+more core-seconds than their threads did in the rest of the window. We first blamed the compile thresholds, but two of the runs had the default ones.
+In all five, compilation had nearly ended. We suspect that the benchmark's request for the counters deoptimizes the shards, and did not confirm it.
+
+Not tried: a cheaper refusal under overload, and fewer packets between machines other than by longer turns.
 
 ## A step with 100,000 fields
 
