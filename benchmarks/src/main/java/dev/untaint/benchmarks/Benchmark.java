@@ -55,6 +55,7 @@ import tools.jackson.databind.JsonNode;
 public final class Benchmark implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration USAGE_INTERVAL = Duration.ofSeconds(3);
 
     /** Loading pauses while more child requests and effects than this are pending per request in flight. */
     private static final int MAX_BACKLOG_FACTOR = 20;
@@ -206,8 +207,7 @@ public final class Benchmark implements AutoCloseable {
         progress.accept("Offering %,d requests/s of live traffic"
                 .formatted(profile.traffic().requestsPerSecond()));
         LoadRun load = startLiveLoad(Phase.BASELINE);
-        Thread.sleep(Duration.ofSeconds(profile.timing().warmupSeconds()));
-        Usage windowStartUsage = monitor.readUsage();
+        Usage windowStartUsage = warmUp();
         long windowStartNanos = System.nanoTime();
         Thread.sleep(Duration.ofSeconds(profile.timing().baselineSeconds()));
         var window = new Interval(windowStartNanos, System.nanoTime());
@@ -225,6 +225,17 @@ public final class Benchmark implements AutoCloseable {
                                 figures.cpuMicrosPerCall(),
                                 figures.logBytesPerCall()));
         return figures;
+    }
+
+    /** Returns the usage at the end. It is read throughout, so that this path is warm before the window too. */
+    private Usage warmUp() throws InterruptedException {
+        long endNanos = System.nanoTime()
+                + Duration.ofSeconds(profile.timing().warmupSeconds()).toNanos();
+        for (long nowNanos = System.nanoTime(); nowNanos < endNanos; nowNanos = System.nanoTime()) {
+            Thread.sleep(Duration.ofNanos(Math.min(USAGE_INTERVAL.toNanos(), endNanos - nowNanos)));
+            monitor.readUsage();
+        }
+        return monitor.readUsage();
     }
 
     private RepairResult measureRepair() throws InterruptedException {
