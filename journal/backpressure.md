@@ -49,6 +49,8 @@ made the handlers share a shard evenly.
 
 ## Pacing the sweep
 
+[The sweep](sweep.md) and [its pacing](repair-pacing.md) have since replaced this design.
+
 The sweep reads the store on background threads, applies 256 fields per event, and pauses while the log or the store
 lags. One shard compensated 500,000 fields of 250,000 keys under 1,000 live requests/s, at a load average of about 30.
 One run each, except where two figures are given:

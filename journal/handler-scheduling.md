@@ -38,6 +38,8 @@ Rejected by reasoning, without measurement:
 
 ## Profile of a call
 
+This profile predates [shared memory](shared-memory.md) and the later changes in [the always-on cost](always-on-cost.md).
+
 `perf` on the 12 shards of `small.yaml` at 6,000 requests/s, 25 s into live traffic, with a load average of 55. The
 shards used 63 µs per call and 25 threads each. Shares of their CPU, some of them nested:
 

@@ -20,6 +20,8 @@ in the services' code.
 
 ## Measurements
 
+[The admin scans](admin-scans.md) have since made the summary and the explanation faster.
+
 The `script` application with 4 shards and 2 log groups (3 GB heaps), on a shared 32-core machine with a load average of 48 to 69. One run.
 100 forged writes were read by 2,000 requests, each of which sent 999 child requests: 2,000,100 members, 299,800 fields and 1,000,000
 irreversible effects. The history had about 2 million steps, nearly all of members, and only 2,000 queries. So this does not measure the

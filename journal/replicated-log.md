@@ -33,7 +33,7 @@ processes, and include the load generator and JIT compilation that was still goi
 
 The own transport also gives what [rejoin](replica-rejoin.md) needs: a place to withhold a vote, and addresses outside
 the replicated configuration, so replacing a machine needs no membership change. One port carries everything. TLS
-belongs in `PeerNetwork`, which creates every socket; the connections have neither TLS nor authentication yet.
+[came later](security.md), in `PeerNetwork`, which creates every socket.
 
 ## Settings
 
@@ -70,7 +70,7 @@ therefore takes as much CPU as the disk allows. `minEntryInterval` trades it for
 | behaviour | found by | handling |
 |---|---|---|
 | A leader that steps down holds the server's lock while it waits for its appenders, and `LogAppender.onFollowerTerm` takes that lock: a 5 s deadlock | pausing real processes | the appender calls `LeaderState` directly |
-| An appender's wake-up signal is lost if it comes just before the wait | reading the source | a semaphore |
+| An appender's wake-up signal is lost if it comes just before the wait | reading the source | a semaphore; now a condition in [the proposer](commit-path.md) |
 | The follower of a restarted appender no longer triggers commits | reading the source | the appender never throws |
 | A resent entry that is in the follower's cache is acknowledged without waiting for its fsync | reading the source | one append at a time, and a check of the flush index |
 | Entries loaded at a start count as fsynced | reading the source | the repair pass fsyncs each segment |

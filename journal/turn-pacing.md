@@ -40,6 +40,8 @@ machine. Latency also drifted down as the JVMs warmed up.
 
 ## Decision
 
+The [last section](#with-shared-memory) has the present formula.
+
 On a machine that is short of CPU, a long interval lowers CPU and latency together. On an idle one it only adds latency. So `TurnPacer`
 derives the interval from how far its sleeps overrun, which is the wait for a core. At 10,000 requests/s that saves 19% of the shards' CPU,
 and raises the query p50 from 2.9 to 5.7 ms. Log nodes are not paced, because each link of a taint chain that crosses groups would pay the delay.
