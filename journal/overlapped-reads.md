@@ -73,3 +73,20 @@ A second comparison, at a load average of 138, gave a p50 of 88 against 51 ms fo
 the machine's stalls. Neither run can show whether the p99 is within 5 ms of the baseline's: that needs a commit of under 5 ms, as the shard sees it.
 
 One command with 9,999 sequential reading calls took 5-16 s at a load average of 150. On 0.1.0, at the same time, it had not ended after 60 s.
+
+## Failure: a stalled group took down the hot keys of healthy groups
+
+The independent check stopped one log group while its requests called a read-then-write handler on one key of another group. Each callee reserved
+the key for 2 s in turn, so commands that used only the healthy group waited 8-10 s and got 503. 0.1.0 answered them in 0.02-0.4 s.
+We had bounded one reservation and not the queue of them, and the simulator checks liveness only after its faults have healed.
+
+| option | verdict |
+|---|---|
+| A shorter timeout for a reservation. | A leader failover takes 0.7-1.4 s and must fail no call. |
+| A handler that has ever written waits before its step. | Tamberlo's `process_event` writes in one call of three, so its trees would again pay a commit per level. |
+| **A handler that usually writes in this step waits before it (`WritePredictor`).** | Built. A correct prediction costs no commit, because the step's record would wait for the same confirmations. |
+| **An unconfirmed call waits before its step if the key is reserved, or was found reserved in the last 10 s.** | Built, for the other handlers. It bounds the delay to one reservation. A step that only reads such a key loses its overlap. |
+
+The six arguments above are unchanged: the new wait is the one that a step starting with a write already had, and it holds no lock.
+`CommitCountTest` has the same counts, and `StalledGroupTest` scripts both rules. One delay of about 2 s remains, on a key that was not contended,
+if the handler seldom writes or has run fewer than 8 times. Removing it needs a handler that can run twice, or no reservations at all.

@@ -72,9 +72,12 @@ final class ActiveStep implements StepContext {
 
     /** Returns whether the step writes, sends or emits, or may have had that withheld. */
     synchronized boolean hasOutputs() {
-        return (guard != null && !ops.isEmpty())
-                || ops.stream()
-                        .anyMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit);
+        for (Op op : ops) {
+            if (guard != null || op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit) {
+                return true;
+            }
+        }
+        return false;
     }
 
     synchronized @Nullable StepException getFailure() {

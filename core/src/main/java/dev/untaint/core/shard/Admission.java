@@ -8,9 +8,12 @@ import java.util.List;
 
 /**
  * Decides when a call's next step starts, and holds the key locks. Every step passes the same checks, in the same event
- * in which it starts: lease, fence, epoch, lock and compensation. Each waiting call is bounded by its deadline.
+ * in which it starts: lease, fence, epoch, confirmations, lock and compensation. Each waiting call is bounded by its
+ * deadline.
  */
 final class Admission {
+    final WritePredictor writePredictor = new WritePredictor();
+
     private final Session session;
     private final ShardContext context;
     private final List<ActiveStep> commandSteps = new ArrayList<>();
@@ -149,7 +152,14 @@ final class Admission {
 
     private void lockKey(Call call, long nowMillis) {
         KeyState key = session.cache.getState(call.key);
-        if (key.locked) {
+        if (key.reservation != null && !call.queryHandler) {
+            key.contendedUntilMillis = nowMillis + context.options.timeoutMillis();
+        }
+        if (needsConfirmationsFirst(call, key, nowMillis)) {
+            session.holds.endHold(call);
+            call.state = Call.State.WAITING;
+            session.confirmations.awaitOtherCalls(call, () -> requestStep(call));
+        } else if (key.locked) {
             key.lockWaiters.add(call);
         } else if (key.reservation != null && key.reservation.excludesCall(call)) {
             key.reservation.addWaiter(call);
@@ -166,6 +176,17 @@ final class Admission {
             }
             session.calls.runStep(step);
         }
+    }
+
+    /**
+     * Returns whether the call must wait for its confirmations without the key. A reservation makes the key's other
+     * commands depend on this call's log groups, so it is avoided if the step is likely to need one, or if other
+     * commands are likely to wait for it.
+     */
+    private boolean needsConfirmationsFirst(Call call, KeyState key, long nowMillis) {
+        return !call.queryHandler
+                && !Confirmations.areOtherCallsConfirmed(call)
+                && (nowMillis < key.contendedUntilMillis || writePredictor.predictsWrite(call));
     }
 
     /** Gives a client's request its id and epoch. Returns false if no id is available. */

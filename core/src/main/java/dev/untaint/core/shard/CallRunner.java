@@ -92,7 +92,11 @@ final class CallRunner {
             CallOutput output = failure != null ? failure.toOutput() : getOutput(result);
             call.state = Call.State.WAITING;
             boolean failed = output != null && output.outcome() != Outcome.OK;
-            if (failed || Confirmations.areOtherCallsConfirmed(call) || !step.hasOutputs()) {
+            boolean hasOutputs = !failed && !call.queryHandler && step.hasOutputs();
+            if (!failed && !call.queryHandler && !(result instanceof StepResult.AwaitConfirmations)) {
+                session.admission.writePredictor.recordStep(call, hasOutputs);
+            }
+            if (!hasOutputs || Confirmations.areOtherCallsConfirmed(call)) {
                 commitStep(step, result, output);
             } else {
                 KeyReservation reservation = session.admission.reserveKey(step);

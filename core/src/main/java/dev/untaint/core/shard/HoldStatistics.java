@@ -50,7 +50,10 @@ final class HoldStatistics {
         }
     }
 
-    /** A hold ends with the call or when its step starts, so it includes the lookup and the wait for the key's lock. */
+    /**
+     * A hold ends with the call, or when its step starts or begins to wait for confirmations. So it includes the lookup
+     * and the wait for the key's lock.
+     */
     void endHold(Call call) {
         if (call.heldSinceMillis == Call.NOT_HELD) {
             return;

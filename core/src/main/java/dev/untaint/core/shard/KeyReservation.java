@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Command handlers wait until the step is recorded or aborted. Query handlers run meanwhile: the step's writes are
  * still kept aside, so they precede it in the key's order. The confirmations need no further step of any request, so
- * reservations cannot deadlock.
+ * reservations cannot deadlock. {@link Admission} lets only confirmed command handlers wait here, so no waiter reserves
+ * the key in turn.
  */
 final class KeyReservation {
     private final Session session;

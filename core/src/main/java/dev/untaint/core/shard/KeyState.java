@@ -43,6 +43,8 @@ final class KeyState {
     boolean referenced;
 
     @Nullable KeyReservation reservation;
+    /** A command handler has found the key reserved. Before this monotonic time, only confirmed ones start a step. */
+    long contendedUntilMillis = Long.MIN_VALUE;
     /** The last step that wrote the key. A query waits until it is durable. */
     long lastStepPosition;
     /** What the cache has counted of {@link #getBytes}. */
