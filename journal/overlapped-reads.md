@@ -90,3 +90,5 @@ We had bounded one reservation and not the queue of them, and the simulator chec
 The six arguments above are unchanged: the new wait is the one that a step starting with a write already had, and it holds no lock.
 `CommitCountTest` has the same counts, and `StalledGroupTest` scripts both rules. One delay of about 2 s remains, on a key that was not contended,
 if the handler seldom writes or has run fewer than 8 times. Removing it needs a handler that can run twice, or no reservations at all.
+
+In the check's scenario, the healthy group's commands now take 0.02 s. After a warm-up in which the handler only reads, the slowest takes 1.75 s, and all succeed.
