@@ -92,3 +92,5 @@ The six arguments above are unchanged: the new wait is the one that a step start
 if the handler seldom writes or has run fewer than 8 times. Removing it needs a handler that can run twice, or no reservations at all.
 
 In the check's scenario, the healthy group's commands now take 0.02 s. After a warm-up in which the handler only reads, the slowest takes 1.75 s, and all succeed.
+With 32 Python clients on one hot key, three alternating runs of 4 s gave 753, 626 and 534 commands/s before, and 573, 626 and 591 after:
+the difference is within the noise. The effect on the command p99 of `full.yaml` was not measured.
