@@ -6,6 +6,38 @@ The tag `baseline` is the first complete version. Later versions are measured ag
 bin/untaint bench --profile profiles/medium.yaml --output result.json
 ```
 
+## Against 0.1.0: `full.yaml` with a short history
+
+Release 0.1.0 (`ed70d2c`) alternated with commit `88cccf8`, three runs each, on one idle 32-core AMD EPYC virtual machine, with the command in
+[Performance](../docs/performance.md#the-cost-of-tracking). Every run was verified. Figures are the median and the range. Each commit ran its own
+`full.yaml`: the workload is the same, but `88cccf8` has larger initial heaps, which it pre-touches.
+
+| member | 0.1.0 | `88cccf8` |
+|---|---|---|
+| `achieved_rate` | 30,479 (30,473-30,479) | 30,487 (30,487-30,487) |
+| `query_p50_millis` | 10.6 (9.8-12.1) | 9.2 (9.1-9.7) |
+| `query_p99_millis` | 37 (34-48) | 26 (26-33) |
+| `command_p50_millis` | 51 (49-55) | 34 (34-36) |
+| `command_p99_millis` | 107 (101-152) | 67 (66-87) |
+| `cpu_micros_per_call` | 73.4 (72.7-75.3) | 54.0 (53.0-58.1) |
+| `service_cpu_micros_per_call` | 56.7 (56.3-58.3) | 40.1 (39.3-44.0) |
+| `log_cpu_micros_per_call` | 16.8 (16.4-17.0) | 13.9 (13.7-14.1) |
+| `log_bytes_per_call` | 39.9 (39.5-40.0) | 41.0 (40.6-41.2) |
+| responses with 429 before the repair, warm-up included | 26,545 (22,097-28,822) | 5,316 (3,766-7,857) |
+| `tainted_requests` | 384,585 (382,493-390,497) | 371,139 (369,576-372,507) |
+| `plan_seconds` | 9.8 (9.7-10.8) | 4.3 (4.1-4.6) |
+| `repair_seconds` | 20.9 (18.2-21.1) | 7.8 (7.5-7.8) |
+| `untainted_throughput_ratio` | 0.84 (0.83-0.92) | 0.999 (0.995-1.000) |
+| `worst_window_ratio` | 0.07 (0.05-0.50) | 0.994 (0.962-0.996) |
+| `longest_hold_millis` | 1,055 (1,038-1,604) | 116 (93-158) |
+| `query_p99_millis_during_repair` | 1,810 (1,211-2,128) | 470 (465-560) |
+| `command_p99_millis_during_repair` | 2,413 (2,082-2,914) | 952 (907-1,117) |
+| responses with 429 during the repair | 34,670 (11,815-41,301) | 0 |
+
+**The CPU ratio to `--no-tracking` got worse.** One earlier pair of runs for 0.1.0, at 30,000 requests/s, had 73.8 and 71.9 µs per call, a ratio
+of 1.03. `88cccf8` uses 41.1 µs without tracking, and its three pairs had ratios of 1.42, 1.30 and 1.27. Both modes became cheaper, the one without
+tracking by more. We did not profile the difference in these runs.
+
 ## `medium.yaml` on an idle machine
 
 The tag is commit `47558bd`. It alternated with commit `5db1800`, three runs each, on one 32-core AMD EPYC virtual machine. Every run was
