@@ -115,7 +115,8 @@ A test with real processes has 1,500 fields of 64 KiB, three concurrent plans, a
 
 With 768 MiB, two plans now complete and the third is refused by name. With 320 MiB, all are refused. No node dies.
 
-A phase still does not count the payloads of members' effects, and the search for exposed queries has a cache beside the budget.
+A task copies about 1 MiB of members' effects per phase, and leaves the rest to later phases. The search for exposed queries still has a
+cache beside the budget.
 
 `explosion.yaml` at a twentieth of its size has 1.27 million members. The largest of 4 tracers holds 257 MiB (368 before), and the four
 estimates sum to 832 MiB for 819 MiB of live heap. Twenty times that is about the budget of an 8 GiB heap, so a tracer near its budget now

@@ -3,9 +3,9 @@ package dev.untaint.core.trace;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,15 +15,21 @@ import java.util.List;
 /**
  * Reads the steps in which members write, send or emit. Children become members, effects go to the feeds, and writes
  * go to their partitions. Each step of a member is loaded once. Only the tracer's thread calls it.
+ *
+ * <p>A task whose {@link EffectBuffer} is full defers the effects of its further steps to later phases, so large
+ * payloads cannot exceed the memory budget by much between two checks.
  */
 final class MemberLoader {
     private static final int MIN_TASK_MEMBERS = 64;
+    /** Copying a full buffer costs about as much as loading this many records. */
+    private static final int EFFECT_BUFFER_WORK = 4_096;
 
     private final TraceContext context;
     private final Workers workers;
     private final Partitions partitions;
     private final Feeds feeds;
     private final List<Task> tasks = new ArrayList<>();
+    private final LongArrayFIFOQueue deferredEffectOffsets = new LongArrayFIFOQueue();
     private long firstWriteOffset = Long.MAX_VALUE;
 
     MemberLoader(TraceContext context, Workers workers, Partitions partitions, Feeds feeds) {
@@ -65,6 +71,24 @@ final class MemberLoader {
         return mergeResults(1);
     }
 
+    boolean hasDeferredEffects() {
+        return !deferredEffectOffsets.isEmpty();
+    }
+
+    /** Passes one buffer of deferred effects to the feeds. Returns the work done. */
+    long loadDeferredEffects() {
+        EffectBuffer effects = new EffectBuffer();
+        HistoryReader reader = context.history.createReader();
+        while (hasDeferredEffects() && !effects.isFull()) {
+            RecordView step = reader.read(deferredEffectOffsets.dequeueLong());
+            if (step != null) {
+                effects.addStep(reader.getShardId(), step);
+            }
+        }
+        feeds.addEffects(effects);
+        return EFFECT_BUFFER_WORK;
+    }
+
     private void createTasks(int taskCount) {
         while (tasks.size() < taskCount) {
             tasks.add(new Task(context));
@@ -77,6 +101,8 @@ final class MemberLoader {
             firstWriteOffset = Math.min(firstWriteOffset, task.firstWriteOffset);
             context.members.addFound(task.children);
             feeds.addEffects(task.effects);
+            task.deferredOffsets.longStream().forEach(deferredEffectOffsets::enqueue);
+            task.deferredOffsets.clear();
             writes.add(task.writesByPartition);
         }
         return partitions.addWrites(writes);
@@ -85,6 +111,7 @@ final class MemberLoader {
     private static final class Task {
         final Candidates children = new Candidates();
         final EffectBuffer effects = new EffectBuffer();
+        final LongArrayList deferredOffsets = new LongArrayList();
         final BitSet writtenShardIds = new BitSet();
         final MemberWrites[] writesByPartition = new MemberWrites[Partitions.COUNT];
         long firstWriteOffset = Long.MAX_VALUE;
@@ -119,13 +146,19 @@ final class MemberLoader {
                 return;
             }
             boolean writes = false;
+            boolean emits = false;
             for (OpCursor op = step.rewindOps(); op.next(); ) {
                 switch (op.getKind()) {
                     case PUT, ADD, APPLY -> writes = true;
                     case SEND -> addChild(step, op.getCreatedId(), offset);
-                    case EMIT -> effects.add(reader.getShardId(), step.getRequestId(), (Op.Emit) op.decode());
+                    case EMIT -> emits = true;
                     case GET, GET_ALL, AT_LEAST -> {}
                 }
+            }
+            if (emits && effects.isFull()) {
+                deferredOffsets.add(offset);
+            } else if (emits) {
+                effects.addStep(reader.getShardId(), step);
             }
             if (writes) {
                 // An unknown shard fails here, with its id in the message.

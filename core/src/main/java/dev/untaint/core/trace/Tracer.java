@@ -161,6 +161,7 @@ public final class Tracer {
     private boolean isIdle(TraceInput input) {
         return receivedBatches.isEmpty()
                 && getLoadableCount() == 0
+                && !memberLoader.hasDeferredEffects()
                 && !needsMarkedSearch()
                 && context.endOffset >= input.endOffset()
                 && partitions.getFirstOffset() == FieldQueue.EMPTY;
@@ -179,6 +180,9 @@ public final class Tracer {
         int batchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);
         if (needsMarkedSearch()) {
             return markedSearch.searchPage();
+        }
+        if (memberLoader.hasDeferredEffects()) {
+            return memberLoader.loadDeferredEffects();
         }
         if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
             MemberBatch batch = receivedBatches.removeFirst();

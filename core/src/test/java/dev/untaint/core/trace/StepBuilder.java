@@ -62,8 +62,12 @@ final class StepBuilder {
     }
 
     long emit() {
+        return emit(new byte[] {1});
+    }
+
+    long emit(byte[] payload) {
         long effectId = cluster.createId();
-        addOp(new Op.Emit(effectId, "email", new byte[] {1}, 0));
+        addOp(new Op.Emit(effectId, "email", payload, 0));
         return effectId;
     }
 

@@ -21,6 +21,7 @@ import dev.untaint.core.repair.TraceCounts;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -257,6 +258,25 @@ class TracerTest {
         TestRun run = traceLimited(cluster.selectPrincipal(ATTACKER), 0, Long.MAX_VALUE, 1 << 20);
         assertThat(run.getOutput().refusal()).contains("memory budget");
         assertThat(run.groups.getFirst().tracer.getAllocatedBytes()).isLessThan(16 << 20);
+    }
+
+    @Test
+    void largeEffectsExceedTheMemoryBudgetByLittleAndAllReachTheFeed() {
+        byte[] payload = new byte[64 << 10];
+        Map<Long, Long> expectedEffects = new HashMap<>();
+        for (int index = 0; index < 500; index++) {
+            LongArrayList effectIds = new LongArrayList();
+            RequestInfo attack = runAttack(step -> effectIds.addAll(LongArrayList.of(step.emit(payload), step.emit())));
+            effectIds.longStream().forEach(effectId -> expectedEffects.put(effectId, attack.id()));
+        }
+
+        TestRun limited = traceLimited(cluster.selectPrincipal(ATTACKER), 0, Long.MAX_VALUE, 4 << 20);
+        assertThat(limited.getOutput().refusal()).contains("memory budget");
+        assertThat(limited.groups.getFirst().tracer.getAllocatedBytes()).isLessThan(12 << 20);
+
+        TestRun unlimited = TestRun.traceAttacker(cluster);
+        assertThat(unlimited.getOutput().counts().effects()).isEqualTo(expectedEffects.size());
+        assertThat(unlimited.getFeed(0).effects).isEqualTo(expectedEffects);
     }
 
     @Test
