@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -119,6 +120,9 @@ public final class AdminServer implements AutoCloseable {
                         HttpStatus.forStatus(error.getStatus()), "invalid_request", String.valueOf(error.getMessage()));
             case IOException _, UncheckedIOException _, JacksonIOException _, InterruptedException _ ->
                 ApiException.createUnavailable("a connection failed: " + failure);
+            case MemoryBudgetException error ->
+                new ApiException(
+                        HttpStatus.INSUFFICIENT_STORAGE, "memory_budget_exceeded", String.valueOf(error.getMessage()));
             case UnrecognizedPropertyException error ->
                 ApiException.createInvalid("unknown member " + error.getPropertyName() + "; expected one of "
                         + error.getKnownPropertyIds());
