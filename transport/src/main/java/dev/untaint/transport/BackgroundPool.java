@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * short of CPU, parallel phases use fewer threads, down to an eighth of its cores. Thread-safe.
  */
 public final class BackgroundPool implements Background, AutoCloseable {
-    /** Live traffic then keeps most of a saturated machine. 1 disables pacing: see journal/repair-pacing.md. */
+    /**
+     * With one thread for this many cores, live traffic keeps most of a saturated machine. The value 1 disables pacing,
+     * which shortens a trace on such a machine, and lowers live throughput: see journal/repair-pacing.md.
+     */
     private static final int CORES_PER_PACED_THREAD = Integer.getInteger("untaint.tracer.coresPerPacedThread", 8);
 
     /** A sample takes about 30 microseconds, which is too long for every phase. */

@@ -1,0 +1,55 @@
+package dev.untaint.transport;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage.Fetch;
+import dev.untaint.core.record.TraceId;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+
+/** A transport that records what it receives. */
+final class TestNode implements TransportListener {
+    final NodeEventLoop loop = new NodeEventLoop("test");
+    final Queue<Long> receivedIds = new ConcurrentLinkedQueue<>();
+    final Queue<Integer> lostPeers = new ConcurrentLinkedQueue<>();
+    final Transport transport;
+
+    TestNode(Supplier<ClusterFile> cluster, int nodeId, TransportOptions options) {
+        transport = new Transport(loop, cluster, nodeId, options);
+        transport.start(this);
+    }
+
+    void send(int nodeId, long id, int paddingBytes) {
+        loop.execute(() -> transport.send(nodeId, new Fetch(id, 0, new byte[paddingBytes])));
+    }
+
+    void sendCall(int nodeId, long id, int paddingBytes) {
+        var call = new CallMessage.Forward(id, "key", "handler", "", TraceId.NONE, new byte[paddingBytes]);
+        loop.execute(() -> transport.send(nodeId, call));
+    }
+
+    int getConnectionCount() {
+        return loop.call(transport.getConnections()::getCount);
+    }
+
+    void close() {
+        transport.close();
+        loop.close();
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, Message message) {
+        if (message instanceof Fetch fetch) {
+            receivedIds.add(fetch.fetchId());
+        } else if (message instanceof CallMessage.Forward call) {
+            receivedIds.add(call.callId());
+        }
+    }
+
+    @Override
+    public void onDisconnect(int nodeId) {
+        lostPeers.add(nodeId);
+    }
+}
