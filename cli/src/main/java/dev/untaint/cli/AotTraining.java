@@ -76,8 +76,11 @@ final class AotTraining {
                     return null;
                 });
             }
-            action.run();
-            running.set(false);
+            try {
+                action.run();
+            } finally {
+                running.set(false);
+            }
         }
     }
 }
