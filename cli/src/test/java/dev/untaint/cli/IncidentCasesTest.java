@@ -21,29 +21,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Failures that users of other undo tools have reported, through the command line. */
-class IncidentCasesTest {
+class IncidentCasesTest extends MarketplaceTestBase {
     private static final int CLIENT_COUNT = 20;
-
-    @TempDir
-    static Path directory;
-
-    private static MarketplaceCluster cluster;
-
-    @BeforeAll
-    static void startCluster() throws InterruptedException {
-        cluster = new MarketplaceCluster(directory.resolve("cluster"), Map.of());
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
-    }
 
     @Test
     void saysThatASelectorMatchesNothing() {

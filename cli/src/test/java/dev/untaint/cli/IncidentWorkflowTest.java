@@ -14,31 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The incident workflow through the command line, from the search to the audit log. */
-class IncidentWorkflowTest {
-    @TempDir
-    static Path directory;
-
-    private static MarketplaceCluster cluster;
-
-    @BeforeAll
-    static void startCluster() throws InterruptedException {
-        cluster = new MarketplaceCluster(directory.resolve("cluster"), Map.of());
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
-    }
-
+class IncidentWorkflowTest extends MarketplaceTestBase {
     @Test
     void goesFromTheSearchToTheSignOff() throws Exception {
         cluster.call("seller", SET_RATE, "shop", 2L);
@@ -182,7 +163,7 @@ class IncidentWorkflowTest {
                 .isEqualTo("planned");
     }
 
-    private static void checkSearch(String forgedId, String honestId, String saleId) {
+    private void checkSearch(String forgedId, String honestId, String saleId) {
         assertThat(cluster.run("find requests", "--principal", "op-7", "--from", "1h ago")
                         .requireSuccess())
                 .contains(forgedId, honestId)
@@ -203,7 +184,7 @@ class IncidentWorkflowTest {
                 .containsSubsequence(saleId, forgedId, "set \"rate\" = 90 (was 2)", "set \"rate\" = 2 (was absent)");
     }
 
-    private static void checkPlan(CommandResult plan) {
+    private void checkPlan(CommandResult plan) {
         assertThat(plan.err()).contains("Selected commands: 1, after 2 were excluded");
         assertThat(plan.out())
                 .containsPattern("Tainted requests +5 ")
@@ -217,7 +198,7 @@ class IncidentWorkflowTest {
                 .doesNotContain("address", "Warning: exposed");
     }
 
-    private static void checkExplanation(String id, String forgedId, String saleId) {
+    private void checkExplanation(String id, String forgedId, String saleId) {
         assertThat(cluster.run("repair explain", id, "--request", saleId).requireSuccess())
                 .containsSubsequence(saleId, "ran get \"rate\"", "set \"rate\" = 90", forgedId, "is marked");
         assertThat(cluster.runForJson("repair explain", id, "--field", "sellers", "shop", "sales"))
@@ -228,7 +209,7 @@ class IncidentWorkflowTest {
                 .contains("does not undo");
     }
 
-    private static void checkUndoneExport(String id, String saleId) throws IOException {
+    private void checkUndoneExport(String id, String saleId) throws IOException {
         Path file = directory.resolve("undone.csv");
         cluster.run("repair export", id, "undone", "--output", file).requireSuccess();
         assertThat(Files.readAllLines(file))
@@ -239,7 +220,7 @@ class IncidentWorkflowTest {
                         .endsWith("\"10\""));
     }
 
-    private static void checkSignOff(String id, Path token) {
+    private void checkSignOff(String id, Path token) {
         CommandResult worklist = cluster.run("repair worklist", id);
         assertThat(worklist.exitStatus()).isEqualTo(3);
         assertThat(worklist.out()).contains("Open effects: 2 of 2").doesNotContain("hold");
@@ -273,24 +254,24 @@ class IncidentWorkflowTest {
         cluster.run("repair report", id).requireSuccess();
     }
 
-    private static Path createToken(String name, String role) throws IOException {
+    private Path createToken(String name, String role) throws IOException {
         return Files.writeString(
                 directory.resolve(name + ".token"),
                 cluster.run("token create", name, "--role", role).requireSuccess());
     }
 
-    private static List<String> exportLines(String id, String list) {
+    private List<String> exportLines(String id, String list) {
         return cluster.run("repair export", id, list).requireSuccess().lines().toList();
     }
 
-    private static List<String> planMarkedIds(Object... selector) {
+    private List<String> planMarkedIds(Object... selector) {
         return cluster.runForJson("repair export", cluster.plan(selector), "requests").stream()
                 .filter(row -> row.path("marked").asBoolean())
                 .map(row -> row.path("request_id").asString())
                 .toList();
     }
 
-    private static List<String> readPages(String path) throws InterruptedException {
+    private List<String> readPages(String path) throws InterruptedException {
         List<String> ids = new ArrayList<>();
         JsonNode page = cluster.nodes.getAdminClient().get(path + "&limit=1");
         while (true) {

@@ -1,6 +1,5 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.api.CallResult;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
@@ -13,6 +12,7 @@ import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.ValueType;
+import dev.untaint.benchmarks.workload.SequentialCalls;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
@@ -172,7 +172,7 @@ final class RecordingContext implements CommandContext {
 
     @Override
     public ParallelCalls parallel() {
-        return new SequentialCalls();
+        return new SequentialCalls(this::runCall);
     }
 
     @Override
@@ -253,35 +253,5 @@ final class RecordingContext implements CommandContext {
             case Value.Bytes(byte[] bytes) -> new String(bytes, StandardCharsets.UTF_8);
         };
         return type.javaType().cast(object);
-    }
-
-    private final class SequentialCalls implements ParallelCalls {
-        private final List<Runnable> calls = new ArrayList<>();
-
-        @Override
-        public <I, O> CallResult<O> add(CommandRef<I, O> target, String targetKey, I input) {
-            return addCall(target, targetKey, input);
-        }
-
-        @Override
-        public <I, O> CallResult<O> add(QueryRef<I, O> target, String targetKey, I input) {
-            return addCall(target, targetKey, input);
-        }
-
-        @Override
-        public <O> CallResult<O> add(QueryRef<Void, O> target, String targetKey) {
-            return addCall(target, targetKey, null);
-        }
-
-        @Override
-        public void join() {
-            calls.forEach(Runnable::run);
-        }
-
-        private <O> CallResult<O> addCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
-            List<O> results = new ArrayList<>(1);
-            calls.add(() -> results.add(runCall(target, targetKey, input)));
-            return results::getFirst;
-        }
     }
 }

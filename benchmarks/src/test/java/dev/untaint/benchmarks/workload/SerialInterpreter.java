@@ -2,7 +2,6 @@ package dev.untaint.benchmarks.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.api.CallResult;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
@@ -181,7 +180,7 @@ final class SerialInterpreter {
 
         @Override
         public ParallelCalls parallel() {
-            return new Group();
+            return new SequentialCalls(this::callHandler);
         }
 
         @Override
@@ -236,37 +235,6 @@ final class SerialInterpreter {
         @Override
         public void sleep(Duration duration) {
             throw new UnsupportedOperationException();
-        }
-
-        private final class Group implements ParallelCalls {
-            private final List<Runnable> pending = new ArrayList<>();
-
-            private <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
-                var output = new ArrayList<O>();
-                pending.add(() -> output.add(callHandler(handler, key, input)));
-                return output::getFirst;
-            }
-
-            @Override
-            public <I, O> CallResult<O> add(CommandRef<I, O> handler, String key, I input) {
-                return addCall(handler, key, input);
-            }
-
-            @Override
-            public <I, O> CallResult<O> add(QueryRef<I, O> handler, String key, I input) {
-                return addCall(handler, key, input);
-            }
-
-            @Override
-            public <O> CallResult<O> add(QueryRef<Void, O> handler, String key) {
-                return addCall(handler, key, null);
-            }
-
-            @Override
-            public void join() {
-                pending.forEach(Runnable::run);
-                pending.clear();
-            }
         }
     }
 }

@@ -8,9 +8,9 @@ import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,16 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogGroup implements ReplicatedStateMachine {
     static {
         // These are first used while commands are held.
-        Codecs.generateCodecs(
-                GroupCommand.Prepare.class,
-                GroupCommand.Decide.class,
-                ControlMessage.Decision.class,
-                StreamMessage.Commit.class,
-                StreamMessage.RecentMembers.class,
-                StreamMessage.Lookup.class,
-                StreamMessage.LookupResult.class,
-                StreamRecord.Activation.class,
-                StreamRecord.RepairFinished.class);
+        Codecs.generateCodecs(GroupCommand.Prepare.class, GroupCommand.Decide.class, ControlMessage.Decision.class);
+        CutoverCodecs.generateCodecs();
     }
 
     private final LogNodeContext node;

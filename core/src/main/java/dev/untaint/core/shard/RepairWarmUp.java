@@ -1,7 +1,6 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -18,13 +17,7 @@ final class RepairWarmUp {
     private RepairWarmUp() {}
 
     static void prepareClasses() {
-        Codecs.generateCodecs(
-                StreamMessage.Commit.class,
-                StreamMessage.RecentMembers.class,
-                StreamMessage.Lookup.class,
-                StreamMessage.LookupResult.class,
-                StreamRecord.Activation.class,
-                StreamRecord.RepairFinished.class);
+        CutoverCodecs.generateCodecs();
         Stream.of(
                         Compensations.class,
                         EffectResolver.class,

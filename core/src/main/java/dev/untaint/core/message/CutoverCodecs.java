@@ -1,0 +1,20 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.StreamRecord;
+
+/** The messages and records that a shard and its log group first use while commands are held. */
+public final class CutoverCodecs {
+    private CutoverCodecs() {}
+
+    /** See {@link Codecs#generateCodecs}. */
+    public static void generateCodecs() {
+        Codecs.generateCodecs(
+                StreamMessage.Commit.class,
+                StreamMessage.RecentMembers.class,
+                StreamMessage.Lookup.class,
+                StreamMessage.LookupResult.class,
+                StreamRecord.Activation.class,
+                StreamRecord.RepairFinished.class);
+    }
+}
