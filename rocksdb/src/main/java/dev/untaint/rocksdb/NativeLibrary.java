@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.util.Environment;
 
 /** Loads the native library of RocksDB. Thread-safe. */
 public final class NativeLibrary {
@@ -18,6 +19,16 @@ public final class NativeLibrary {
      */
     public static synchronized void load() {
         try {
+            // First, because the temporary directory may be read-only or full.
+            System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+        } catch (UnsatisfiedLinkError _) {
+            loadTemporaryCopy();
+        }
+        RocksDB.loadLibrary();
+    }
+
+    private static void loadTemporaryCopy() {
+        try {
             Path directory = Files.createTempDirectory("untaint-rocksdb");
             try {
                 NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
@@ -27,7 +38,6 @@ public final class NativeLibrary {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot extract the native library of RocksDB", e);
         }
-        RocksDB.loadLibrary();
     }
 
     private static void deleteDirectory(Path directory) throws IOException {
