@@ -38,6 +38,33 @@ Release 0.1.0 (`ed70d2c`) alternated with commit `88cccf8`, three runs each, on 
 of 1.03. `88cccf8` uses 41.1 µs without tracking, and its three pairs had ratios of 1.42, 1.30 and 1.27. Both modes became cheaper, the one without
 tracking by more. We did not profile the difference in these runs.
 
+## Against 0.1.0: `medium.yaml`
+
+Release 0.1.0 alternated with commit `6567acb` in the same way, each with its own heap options. Every run was verified. The first run of 0.1.0
+lost 1% of its CPU time to the host.
+
+| member | 0.1.0 | `6567acb` |
+|---|---|---|
+| `tainted_requests` | 239,685 (239,487-240,786) | 238,394 (237,937-239,180) |
+| `plan_seconds` | 3.8 (3.2-4.1) | 1.6 (1.5-1.6) |
+| `repair_seconds` | 7.3 (6.6-7.7) | 3.0 (2.9-3.1) |
+| `untainted_throughput_ratio` | 0.990 (0.990-0.992) | 1.000 (1.000-1.000) |
+| `worst_window_ratio` | 0.94 (0.93-0.95) | 1.000 (1.000-1.000) |
+| `longest_hold_millis` | 747 (714-962) | 67 (56-99) |
+| `query_p50_millis` | 3.2 (2.1-3.6) | 4.7 (4.1-5.2) |
+| `query_p99_millis` | 10.3 (8.5-11.5) | 13.6 (12.2-15.2) |
+| `command_p50_millis` | 20 (18-22) | 22 (20-23) |
+| `command_p99_millis` | 46 (44-49) | 44 (41-44) |
+| `query_p99_millis_during_repair` | 414 (387-468) | 229 (177-288) |
+| `command_p99_millis_during_repair` | 1,245 (1,175-1,289) | 642 (617-815) |
+| `cpu_micros_per_call` | 151 (150-162) | 91.7 (90.4-92.6) |
+| `log_bytes_per_call` | 37 (37-40) | 38 (36-40) |
+| `history_load_seconds` | 63 (59-73) | 62 (62-64) |
+| responses with 429 before the repair, warm-up included | 7,053 (6,401-9,293) | 442 (334-645) |
+
+**Queries became slower at this rate**, by 1.5 ms at the median and 3.4 ms at the p99, and the ranges do not overlap. We suspect
+[turn pacing](turn-pacing.md), which trades latency for CPU, and did not isolate it.
+
 ## `medium.yaml` on an idle machine
 
 The tag is commit `47558bd`. It alternated with commit `5db1800`, three runs each, on one 32-core AMD EPYC virtual machine. Every run was
