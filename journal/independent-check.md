@@ -1,148 +1,135 @@
 # The independent check
 
-Made by someone who had written none of the code. The promises are those of [Guarantees](../docs/guarantees.md): the five
-of the requirements, recovery without an operator, and three figures (a leader's crash, a follower's crash, overload).
+Made by a model that had written none of the code, once for 0.1.0 and again after the speed work that followed it. **No run violated
+durability, exactness, exactly-once compensation, atomic visibility or the effect report.** The second check found two availability
+regressions, both now fixed. The goal of 80% goodput under overload is still missed.
+
+## What is promised, and how it was checked
+
+The promises are those of the requirements and of [Guarantees](../docs/guarantees.md), with what [Internals](../docs/internals.md) and
+[Operations](../docs/operations.md) add.
+
+| promise | mechanism that changed after 0.1.0 | check |
+|---|---|---|
+| Durable: a write follows the records of its reads | Overlapped reads; an entry goes to one follower first | Host faults; `lost reads` |
+| Exact | Counters traced by their sums, evicted blocks, the new sweep | All recorded runs; the tracer's property test |
+| Exactly once, and a stalled repair says so | The new sweep; tracing during the fence | Faults in `staging`, `fencing` and `applying` |
+| No mix, and no member writes again | Held commands are released without a lookup | The same, with commands that sleep across the fence |
+| Every effect is reported | Statuses in batches | The same, against the effect sink's record |
+| A killed or paused peer costs only time | Rings in shared memory; connection limits | `unix_sockets_enabled` in the host, targeted and latency runs |
+| A failover or a leadership transfer fails no request | Leadership transfer | Latency runs |
+| A failure stays within its group or shard | Reservations | [Finding 9](#findings) |
+| 0.1.0's data opens whole | A new record type | An upgrade in mid-repair |
+
+Not checked here: 70% throughput during a repair (these repairs overlap faults; the benchmark measures it), TLS, more connections than
+the soft limit, and growth, containment and resubmission outside the simulator. The JSON fast path was only read.
 
 ## Method
 
-Separate virtual machines, whose traffic goes through user-space tunnels on their own cores. A commit took about 14 ms on
-their disks, and processors differed by up to a factor of 2. Each run was made once.
+A black-box checker records every request, response, effect and report, and verifies them against the exported history. The machines are
+virtual, their traffic goes through user-space tunnels on their own cores, and their processors differ by up to a factor of 2. Each run was made once.
 
-- A black-box checker recorded every request, response, effect and report, and verified them against the exported history.
-  Two clusters (2 log groups, 6 shards each) shared three log hosts and two service hosts. One got traffic during the faults,
-  and the other also one repair after another.
-- An open-loop recorder measured latency on a cluster of one group and two shards, one process per 2-core machine. It also
-  checked that no read missed an acknowledged addition, and that no counter lost or repeated one. It found neither.
+- **Host faults.** Two clusters (2 log groups, 6 shards each) share three log hosts and two service hosts for about 320 s. One gets only traffic.
+  The other also gets small repairs, back to back around each fault. The faults: clocks off by an hour; a frozen file system; slow and full disks;
+  five partitions, three of them one-way; a destroyed log host and a destroyed service host, each replaced at a new address; and power
+  loss, which drops unsynced writes, of a log host, a service host and all.
+- **Targeted faults.** One such cluster on one machine. The workload adds reads followed by dependent writes on other shards, hot counters with
+  thresholds, and attacks that write 48 fields. When a repair shows `staging`, `fencing` or `applying`, a shard, leader or coordinator is killed or paused,
+  or a shard is wiped. For `lost reads`, a leader is paused for up to 0.4 s, and then killed with some of its shards. Preferred leaders are killed so that
+  leadership is transferred under load. The state is polled, so a fault can land one phase later.
+- **Latency and overload.** An open-loop recorder, on one group and two shards, with one process per 2-core machine. It also checks that no read
+  misses an acknowledged addition, and that no counter loses or repeats one.
 
-## Promises
+## Results after the speed work
 
-A power loss drops unsynced writes. A hung disk is a frozen file system.
+**The host faults and the latency figures are from `c03d9f1`, not from the final commit `1af197d`**, for which no separate machines were free.
+So no power loss or partition has been applied to the commits in between, which include the fix of finding 9.
 
-| run | faults | during traffic | during repairs |
-|---|---|---|---|
-| 1 | Power loss of a log host, a service host and all; five partitions, three of them one-way; clocks off by an hour; full disks | Pass, 116,634 requests | Pass, 120 repairs, which outlasted only the power losses |
-| 2 | Clocks off by an hour; hung, slow (40 operations/s) and full disks; partitions; a destroyed log host, replaced at a new address; power loss of one and of all | Pass, 116,100 requests | Pass, 600 repairs under little traffic, which ended before the partitions |
-| 3 | Four partitions; a destroyed log host and its replacement; power loss of one and of all | Pass, 65,801 requests | No verdict. All 400 repairs ended, but the last power loss left the checker's download on a dead socket. |
-| 4 | As run 3 | No verdict | No verdict. A log host was lost unplanned, 3 s before another was destroyed. The group then waited, and served nothing. |
-
-So these runs gave no verdict on partitions and a destroyed host during a repair. [The final commit](#the-final-commit) has one.
-
-## Figures
-
-At 1,000 requests/s, half of them commands. Without a fault the slowest command took 88 ms, and the slowest query 22 ms.
-
-| fault | slowest command, ms | slowest query, ms | failed | goal |
-|---|---|---|---|---|
-| Leader killed | 771, 656, 911 | 634, 526, 764 | 0 | 2 s: met |
-| Leader paused | 1,045 | 941 | 0 | |
-| Follower killed | 55, 67, 62 | 18, 29, 20 | 0 | 100 ms: met |
-| Follower paused; its disk hung | 51; 45 | 15; 17 | 0 | |
-| Leader's disk hung for 8 s, before finding 1 | 8,316 | 8,157 | 5,157 | |
-| The same after it | 2,916, 2,026 | 2,846, 1,958 | 0 | |
-
-Overload: requests of ten calls, 20% commands, offered for 40 s at three times the closed-loop rate of 768 clients, over at
-most 6,000 connections. Goodput counts responses within 1 s. The heap was limited to 512 MB.
-
-| version | capacity/s | goodput/s | of which commands | 429, p50 and p99 | resident MB before and after |
-|---|---|---|---|---|---|
-| before finding 2 | 4,626 | 1,788 (39%) | 77% | 31 and 406 ms | 644, 665 |
-| after it | 5,356 | 2,453 (46%) | 22% | 25 and 391 ms | 631, 646 |
-
-Refusals ended within 2 s of the overload. **The goal of 80% goodput is missed.** From the shard's CPU time, an answer costs
-about 160 µs and a refusal about 28 µs, so 13,000 refusals/s take nearly half of it. The tunnel needs the same two cores. The
-goal needs a refusal below a tenth of an answer's cost, or a gateway that sheds load itself.
-
-## Findings
-
-| # | finding | outcome |
-|---|---|---|
-| 1 | A leader whose disk hangs kept its heartbeats, so the group stopped and its shards lost their leases. | Fixed. It stops them after 1.5 s without applying what a follower has fsynced. Comparing with the follower keeps equally slow disks from causing elections. |
-| 2 | Under overload, commands took the shard and queries fell to 3% of those offered. Each handler had its own target latency, and the highest won. | Fixed. The handler that admits the largest share lowers its limit first. |
-| 3 | An unexpected exception in a shard, or in a log node's message or timer, was logged, and the half-updated state kept serving. Found by reading. | Fixed. The state is discarded as after a crash. A defect that recurs now shows as repeated restarts. |
-| 4 | A child request whose first step always times out was redelivered for ever, without a trace. | Each attempt is logged. A limit was rejected: a long outage looks the same, and would lose the child. |
-| 5 | `plan_seconds` could be negative. | Fixed. |
-| 6 | A client without a bound on its connections collapsed under overload. It probably passed the shard's limit of 16,384, whose refusal closes the connection; it then ran out of ports. | The stated behaviour at that limit: 429, then the connection closes. Gateways must bound their pools. |
-| 7 | With the default heap, resident memory grew to 2 GB, at normal load too, of which 103 MB were live. | Fixed. The serial collector never collects the old generation below `-Xmx`: a test program with 100 MB live reached 7.6 GB, whatever `-Xmn` or the free ratios. A node now requests a collection at 512 MiB or three times its live data. |
-| 8 | With a repair every 0.1 s, queries that slept for 150 ms stalled, since a query restarts at each new epoch. | Documented. It follows from P4, and costs only time. |
-
-Suspects that were not confirmed:
-
-- After a power loss of all hosts, log nodes served in 5-14 s and traffic resumed in 11-16 s. Four JVMs started at once on each
-  host, without a valid AOT cache. On the slowest host, 11 s passed before the node's first log line.
-- `SegmentHistory.append` throws when its backlog is full and the disk refuses. By the code, the replica then restarts from its
-  files like any other. The full disks here stopped the replicas before that point.
-- No repair stayed in `staging` or `fencing` for long. The slowest took 9 s, across a loss of quorum. On the slow disks, attempts
-  were aborted twice before their doubled timeout sufficed.
-
-## Wrong guesses
-
-- The first overload run seemed to pass with 91%. Its capacity had been measured before the JIT compiler had finished, and was half
-  the real one.
-- A paused shard without work was meant to hold a repair in `fencing` for `RepairFaultsTest`. Staging waits for every shard, so
-  it held the wrong state. Overlapping slow steps hold the right one.
-
-## The final commit
-
-Repeated by a second checker, who had written none of the code, on `f66a1bc` and on `0fa9909`, which lacks only its clock fix.
-**No violation was found, and every run has a verdict.** A shorter rehearsal on `5db1800` passed too. Its latency run started
-late and missed the leader's crash, and is left out.
-
-The layout is the one above. The recorder and the verifier are unchanged, but a wrapper now schedules the repairs: back to back from
-1 s before each fault until 2.5 s after it, and 1 s apart otherwise. The download begins 35 s after the last fault. The wrapper also
-points the clients at a replaced host. Each run lasted 315 s, with these faults in order:
-
-- a log host's clock an hour behind and a service host's an hour ahead; a hung log disk; slow disks; full log disks; full shard disks;
-- five partitions of 7 s: each log host in turn (two of them one-way), a service host from the log (one-way), and one without a quorum;
-- a destroyed log host, then a destroyed service host, each replaced after 6 s by an empty one at a new address;
-- power loss of a log host, of a service host, and of all.
-
-| commit | seed | during traffic | during repairs | repairs, and those that changed fields | changes | effects listed |
+| commit | where | run | seeds | faults | requests | result |
 |---|---|---|---|---|---|---|
-| `0fa9909` | 11 | Pass, 125,238 requests | Pass, 60,988 requests | 281, 258 | 5,500 | 543 |
-| `f66a1bc` | 12 | Pass, 133,930 requests | Pass, 64,182 requests | 338, 291 | 5,844 | 528 |
+| `c03d9f1` | 8 machines | Host faults, traffic | 7101 | 16 | 132,529 | Pass |
+| `c03d9f1` | the same | Host faults, 258 repairs | 7101 | 16 | 66,552 | Pass |
+| `c03d9f1` | 4 machines | Targeted, with 45 transfers | 7114-7117 | 159 | 460,532 | Pass |
+| `201cc34` | 1 busy machine | Targeted | 7001, 7002 | 20 | 62,047 | Pass |
+| `201cc34` | the same | The checker's own faults, with rings | 7003 | 28 | 69,097 | Pass |
+| 0.1.0 to `201cc34` | the same | All nodes killed in the third repair's `applying`, and started on the new build | 7004 | 4 | 13,041 | Pass |
+| `1af197d` | 1 machine | Targeted, with 10 transfers | 7301, 7302 | 34 | 112,628 | Pass |
+| `1af197d` | the same | The checker's own faults, without and with rings | 7303, 7304 | 56 | 144,557 | Pass |
+| `1af197d` | the same | The checker without faults | 7305, 7306 | 0 | 31,902 | Pass |
+| `1af197d` | the same | `small.yaml` on 2 groups; a leader, the coordinator and 40% of the shards killed | 7307 | | | Verified |
 
-The records show a repair in progress at every fault, and 108-345 acknowledged requests/s on that cluster just before it. The repairs
-were small, about 20 changes each. On `0fa9909` the destroyed log host held the coordinator; on `f66a1bc` it held only followers.
+Before the fix of finding 9, the simulator also passed 4,000 seeds from 7,100,000 and 500 with growth from 7,200,000, and `TracerPropertyTest`
+passed with eight times its seeds.
 
-| promise | what the records show |
-|---|---|
-| Durable, exact, exactly once, no mix, effects | Held in all four runs. |
-| A stalled repair says so | It showed `blocked` 2-3 s after a log node lost its quorum, and 5 s after it began to wait for a dead shard, which it named. The slowest repair took 21 s, across the power loss of all. |
-| Recovery without an operator | Traffic resumed 18-23 s after the power loss of all, of which 3 s passed before the start command. The only errors logged were those of the full log disks. |
-| 70% throughput during a repair | No verdict: these repairs overlap faults, which [Guarantees](../docs/guarantees.md) excludes. The checker's ratio was 0.36 and 0.47 there, and 0.66 and 0.75 over the 3 s of repairs that ended the other two runs, under paced traffic. |
-
-- A log node that is cut off keeps answering. It showed `blocked` on `metadata group`, and held a submission until the partition ended.
-- After the service host was destroyed, the checker saw no response for 30 s, its own timeout. Probably all its workers
-  waited on sockets to the dead host, so this run does not show when the other shards served. The replacement was ready after 13-19 s.
+In the host faults, a repair showed `blocked` within 3 s on a log node without a quorum, and 5 s after it began to wait for a shard. Traffic resumed
+16-17 s after the power loss of all, of which 3 s passed before the start command. The only errors logged were stopped replicas, one per replica on the
+hosts whose log disks were filled. After the service host was destroyed, the checker saw no response for 30 s, its own timeout, so the run does not show when the other shards served.
 
 ### Latency
 
-At 1,000 requests/s, with the default heap. No request failed, no counter was wrong, and no read was stale.
+On `c03d9f1`, at 1,000 requests/s, half of them commands. No request failed, no counter was wrong, and no read was stale.
 
-| slowest command, ms | `0fa9909` | `f66a1bc` | goal |
+| fault | slowest command, ms | slowest query, ms | goal |
 |---|---|---|---|
-| No fault | 44 | 41 | |
-| Leader killed | 745, 953, 1,002 | 1,077, 1,064, 983 | 2 s: met |
-| Follower killed | 52, 69, 45 | 43, 65, 36 | 100 ms: met |
-| While a killed replica rejoined, the worst of six | 112 | 65 | |
-| Leader paused; follower paused | 881; 76 | 1,343; 76 | |
-| Leader's disk hung for 8 s | 2,197 | 2,350 | |
+| None | 111 | 37 | |
+| Leader killed | 888, 598 | 751, 482 | 2 s: met |
+| Leader paused | 1,098 | 1,020 | |
+| Leader's disk hung for 8 s | 2,061 | 2,016 | |
+| Follower killed; paused; its disk hung | 44; 34; 26 | 16; 14; 19 | 100 ms: met |
+| Rejoin, and leadership transferred back | 182, 105 | 111, 19 | |
 
 ### Overload
 
-As above, but with the default heap, on 8 GiB machines.
+Requests of ten calls, 20% commands, offered for 40 s at three times the closed-loop rate of 768 clients, over at most 6,000 connections. Goodput counts
+responses within 1 s. The three runs used the same machines, in this order.
 
-| commit | capacity/s | goodput/s | 429, p50 and p99 | the shard's resident MiB before and after |
+| version | capacity/s | goodput/s | slowest response, in the first 2 s | 429, p50 |
 |---|---|---|---|---|
-| `5db1800` | 4,127 | 3,428 (83%) | 21 and 230 ms | 903, 935 |
-| `0fa9909` | 4,199 | 3,373 (80%) | 28 and 221 ms | 878, 911 |
-| `f66a1bc` | 4,536 | 2,627 (58%) | 22 and 180 ms | 857, 884 |
-| `f66a1bc`, again | 4,315 | 2,712 (63%) | 27 and 258 ms | 858, 875 |
+| `c03d9f1` | 3,914 | 1,938 (50%) | 4.1 s | 33 ms |
+| 0.1.0, without its AOT cache | 2,560 | 104 (4%) | 3.1 s | 220 ms |
+| `c03d9f1` | 3,672 | 2,113 (58%) | 3.4 s | 30 ms |
 
-**The goal of 80% goodput is missed on the final commit.** The last run was added to measure the capacity after the overload too:
-4,379/s, so the warm-up was long enough. Why the two earlier commits did better was not found; they were not run alternately with it.
-In the first 2 s of each overload, requests took up to 2.5 s and the client's pool was full. Refusals ended within 2 s of its end.
+**The goal of 80% is missed.** Refusals ended within 2 s of the overload. The run of 0.1.0 is no baseline: most of its requests got 503, and about 10% still did at half
+its capacity, which its earlier runs never showed. The next run erased its logs, so the cause is unknown. Nine other machines of the same network were destroyed as it began.
 
-Finding 7 is fixed as far as two minutes can show. Each shard's resident memory rose to about 900 MiB, where one full collection
-(150-240 ms) left about 40 MiB live, and then stayed level. The memory is not returned. No run reached a second collection.
-Log nodes stayed below 420 MiB, and were still growing slowly with their history.
+### Unconfirmed
+
+A call above 4 KiB takes the socket, so its caller's confirmation can overtake it through the ring, and is then requested again only after up to 250 ms.
+Of 2,400 such commands, one took 215 ms; without rings the slowest took 54 ms. That is too few to show the cause.
+
+## Results for 0.1.0
+
+Host faults passed on `0fa9909` (seed 11) and `f66a1bc` (seed 12), with 384,000 requests and 619 repairs. At 1,000 requests/s the slowest command took
+745-1,077 ms when the leader was killed, 36-69 ms when a follower was, and 2.2-2.4 s when the leader's disk hung. Goodput under overload was 83%, 80%,
+58% and 63% on three consecutive commits, which were not run alternately; the cause of the drop was not found. Traffic resumed 18-23 s after the power
+loss of all hosts.
+
+Three earlier runs gave no verdict. In one, a power loss left the checker's download on a dead socket. In two, which shared their hosts, a log host was lost unplanned
+3 s before another was destroyed, and the group then waited and served nothing.
+
+## Findings
+
+1-8 are from the check of 0.1.0.
+
+| # | finding | outcome |
+|---|---|---|
+| 1 | A leader whose disk hangs kept its heartbeats, so the group stopped for the whole 8 s, and 5,157 requests failed. | Fixed. It stops them after 1.5 s without applying what a follower has fsynced. Comparing with the follower keeps equally slow disks from causing elections. |
+| 2 | Under overload, commands took the shard and queries fell to 3% of those offered. Each handler had its own target latency, and the highest won. | Fixed. The handler that admits the largest share lowers its limit first. |
+| 3 | An unexpected exception in a shard, or in a log node's message or timer, was logged, and the half-updated state kept serving. Found by reading. | Fixed. The state is discarded as after a crash. |
+| 4 | A child request whose first step always times out was redelivered for ever, without a trace. | Each attempt is logged. A limit was rejected: a long outage looks the same, and would lose the child. |
+| 5 | `plan_seconds` could be negative. | Fixed. |
+| 6 | A client without a bound on its connections collapsed under overload, probably past the shard's limit of 16,384. | The stated behaviour at that limit: 429, then the connection closes. Gateways must bound their pools. |
+| 7 | With the default heap, resident memory grew to 2 GB, of which 103 MB were live. The serial collector never collects the old generation below `-Xmx`. | Fixed. A node requests a collection at 512 MiB or three times its live data. Shards level off at about 900 MiB. |
+| 8 | With a repair every 0.1 s, queries that slept for 150 ms stalled, since a query restarts at each new epoch. | Documented. |
+| 9 | While one log group was stopped, its requests reserved a hot key of a healthy group for 2 s each, in turn. Commands that used only the healthy group waited 8-10 s, and 5 of 7 got 503. 0.1.0 answered them in 0.02-0.4 s. Found by reading; no recorded run flags it, because a 503 is a valid answer. | Fixed in `6f914bb`: the same reproduction gives 0.02-0.04 s. One delay of 2 s [remains possible](overlapped-reads.md). |
+| 10 | A shard could not start if the temporary directory was not writable, although RocksDB's library was on the library path. 0.1.0 could. | Fixed in `1af197d`, and reproduced before and after. |
+| 11 | All jars of all builds had one modification time, so `rsync -a` would skip a changed jar of equal size. Found by reading. | Fixed in `f9bd499`. |
+
+## Wrong guesses
+
+- The first overload run of 0.1.0 seemed to pass with 91%. Its capacity had been measured before the JIT compiler had finished, and was half the real one.
+  A refusal costs about 28 µs and an answer 160 µs, so refusals take nearly half the shard. The goal needs cheaper refusals, or a gateway that sheds load.
+- A paused shard without work was meant to hold a repair in `fencing` for `RepairFaultsTest`. Staging waits for every shard, so it held the wrong state.
+- Evicting a timeline's blocks seemed to drop the surviving operations that a compensation needs. The evicted copy keeps them.
+- Ending a step inside the event that ran it seemed to recurse once per waiter of a key. The end is queued.
+- The first test for finding 10 used an absent directory, and passed because the process had created it. It needs a path below a regular file.
