@@ -1,7 +1,8 @@
 # Repairs on many machines
 
 **Problem.** `full.yaml` had only run at a fraction of its load, on one machine. This entry records what broke on the way to the
-figures in [Performance](../docs/performance.md), whose machines these are. Every figure is a single run. "Unverified" marks a run whose
+figures in [Performance](../docs/performance.md), whose machines these are. Every figure is a single run. The sections before [the second series](#the-second-series) are about release 0.1.0.
+"Unverified" marks a run whose
 verification did not finish, so it guided the work and is not a result.
 
 ## What broke at each size
@@ -70,3 +71,29 @@ this stayed after a failover. See [leadership transfer](leadership-transfer.md).
 The tracer leaves two cores of its machine to the log, and the sweep yields to live calls after each batch. Nothing more was added.
 Tracing raised the median latency of commands from about 115 to at most 160 ms. What hurts is the first second after the activation, when
 every shard sweeps and compiles: 4-core machines that were 60% busy before then had no idle time. Slower sweeps would trade `repair_seconds` for it.
+
+## The second series
+
+These runs followed the work on [the hold](hold.md), [the sweep](sweep.md), [counters](tracer-counters.md) and [lookups](batch-lookups.md). Those
+entries have each change's own gain; here they were measured only together. Shards were placed by a greedy balance of their incoming and outgoing
+calls, counted by running the workload in memory. That let 320 cores carry what 464 had.
+
+| run | first round | further rounds | fenced round | from `applying` to `done` | total, s |
+|---|---|---|---|---|---|
+| 0.1.0, the better of two | 5.2 | | | | 7.2 |
+| 1 | 3.7 | 0.42 | 0.10 | 1.8 | 6.1 |
+| 2 | 5.0 | 0.47 | 0.08 | 1.7 | 7.4 |
+| explosion | 43.9 | 3.9 | about 0.1 | 15.8 | 63.8 |
+
+So the hold fell from 629-897 ms to 146-207, but the repair is not clearly faster than the better run of 0.1.0, although the tracer uses half
+the CPU locally. The four log machines that we looked at in run 1 were at most 69% busy during the first round, so something other than CPU limits it.
+Their profiles were too large to fetch, and the cause is unknown.
+
+| size | symptom | cause | change |
+|---|---|---|---|
+| 264 shards, run 1 | After the activation, throughput fell to 30% for 200 ms, and the query p99 was 1 s. | Probably compilation in the hot shards. | The delayed sweep and the trap limits of [the hold](hold.md). Run 2's query p99 during the repair was 210 ms. |
+| 1,000 shards on 80 machines of 4 cores | The history loaded at 20,000 requests/s instead of 50,000, with most machines 80-90% busy. | Each shard has too few calls to batch any, and the tunnel took 0.6 cores. | The run was abandoned. It needs about 480 cores. |
+| `full.yaml` on one machine | The repair took 70 s, and its staging rounds converged slowly: 13.8, 4.1, 1.4 and 0.6 s. | Live traffic leaves about 3 idle cores, and the paced tracer is only about three times as fast as new taint arrives. | none |
+
+The runs on 1,000 shards, with a killed leader and without tracking were prepared but not made. The cluster was left idle for 44 minutes after the
+explosion, which used up the machine time for them. Release a cluster in the same step that ends its last run.
