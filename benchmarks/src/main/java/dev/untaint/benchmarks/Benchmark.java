@@ -291,9 +291,9 @@ public final class Benchmark implements AutoCloseable {
                 status.getMarkedRequests(),
                 status.getTaintedRequests(),
                 status.getChangedFields(),
-                status.json().required("plan_seconds").asDouble(),
+                repair.getPlanSeconds(),
                 repair.interval().getSeconds(),
-                status.json().required("longest_hold_millis").asLong(),
+                repair.getLongestHoldMillis(),
                 impact,
                 outcome.findings(),
                 resubmission == null

@@ -44,12 +44,20 @@ record RepairRun(RepairStatus status, Interval interval, List<StateChange> state
         return new RepairRun(status, interval, states);
     }
 
+    double getPlanSeconds() {
+        return status.json().required("plan_seconds").asDouble();
+    }
+
+    long getLongestHoldMillis() {
+        return status.json().required("longest_hold_millis").asLong();
+    }
+
     String describeTimings() {
         return "repair_seconds %.2f, plan_seconds %.2f, longest_hold_millis %d, tainted_requests %d, changed_fields %d"
                 .formatted(
                         interval.getSeconds(),
-                        status.json().required("plan_seconds").asDouble(),
-                        status.json().required("longest_hold_millis").asLong(),
+                        getPlanSeconds(),
+                        getLongestHoldMillis(),
                         status.getTaintedRequests(),
                         status.getChangedFields());
     }

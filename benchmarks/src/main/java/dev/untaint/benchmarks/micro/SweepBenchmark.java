@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.micro;
 
+import dev.untaint.benchmarks.figures.ProcessTimes;
 import dev.untaint.core.cluster.Clock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.ShardInfo;
@@ -19,8 +20,6 @@ import dev.untaint.runtime.store.RocksStore;
 import dev.untaint.transport.BackgroundPool;
 import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.SystemClock;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -96,8 +95,8 @@ public final class SweepBenchmark {
     /** Runs {@code start} on the event loop, and sends open-loop queries on clean keys until {@code end} completes. */
     private void measurePhase(String name, Runnable start, CompletableFuture<?> end) {
         Histogram latencyMicros = new ConcurrentHistogram(2);
-        long startCpuMillis = getCpuMillis();
-        long startCollectionMillis = getCollectionMillis();
+        long startCpuMillis = ProcessTimes.getCpuTime().toMillis();
+        long startCollectionMillis = ProcessTimes.getGcMillis();
         long startNanos = System.nanoTime();
         CompletableFuture<?> bounded = end.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         loop.execute(start);
@@ -114,8 +113,8 @@ public final class SweepBenchmark {
                 "%s: wall_millis=%d cpu_millis=%d collection_millis=%d query_millis p50=%.1f p99=%.1f max=%.1f%n",
                 name,
                 (System.nanoTime() - startNanos) / 1_000_000,
-                getCpuMillis() - startCpuMillis,
-                getCollectionMillis() - startCollectionMillis,
+                ProcessTimes.getCpuTime().toMillis() - startCpuMillis,
+                ProcessTimes.getGcMillis() - startCollectionMillis,
                 latencyMicros.getValueAtPercentile(50) / 1e3,
                 latencyMicros.getValueAtPercentile(99) / 1e3,
                 latencyMicros.getMaxValue() / 1e3);
@@ -123,16 +122,6 @@ public final class SweepBenchmark {
 
     private static CompletableFuture<Boolean> startIdleTimer() {
         return new CompletableFuture<Boolean>().completeOnTimeout(true, IDLE_PHASE_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    private static long getCpuMillis() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis();
-    }
-
-    private static long getCollectionMillis() {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                .sum();
     }
 
     /** A service whose every handler is a query of one field. */

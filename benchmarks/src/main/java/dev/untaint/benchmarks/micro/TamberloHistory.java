@@ -69,11 +69,11 @@ final class TamberloHistory {
 
     static Topology createTopology(Profile.Cluster cluster, int groupCount) {
         List<ShardInfo> shards = new ArrayList<>();
-        for (String service : Tamberlo.getServiceNames(cluster.services())) {
-            for (int index = 0; index < cluster.shards().getOrDefault(service, cluster.defaultShards()); index++) {
+        cluster.resolveShardCounts().forEach((service, shardCount) -> {
+            for (int index = 0; index < shardCount; index++) {
                 shards.add(new ShardInfo(shards.size(), service, index, shards.size() % groupCount));
             }
-        }
+        });
         return new Topology(groupCount, shards);
     }
 

@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.micro;
 
+import dev.untaint.benchmarks.figures.ProcessTimes;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.core.cluster.Topology;
@@ -14,7 +15,6 @@ import dev.untaint.history.SegmentHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,13 +151,13 @@ public final class TracerBenchmark {
     private static void waitUntilIdle() {
         Duration before;
         do {
-            before = getCpuTime();
+            before = ProcessTimes.getCpuTime();
             LockSupport.parkNanos(IDLE_CHECK_INTERVAL.toNanos());
-        } while (getCpuTime().minus(before).compareTo(IDLE_CHECK_INTERVAL.dividedBy(10)) > 0);
+        } while (ProcessTimes.getCpuTime().minus(before).compareTo(IDLE_CHECK_INTERVAL.dividedBy(10)) > 0);
     }
 
     private void measureWarmUp(History history) {
-        Duration startCpu = getCpuTime();
+        Duration startCpu = ProcessTimes.getCpuTime();
         WarmUpTrace trace = new WarmUpTrace(history, topology, List.of(), Long.MAX_VALUE);
         int callCount = 1;
         while (trace.advance()) {
@@ -168,7 +168,7 @@ public final class TracerBenchmark {
                 Locale.ROOT,
                 "warm_up_calls=%d cpu_seconds=%.1f%n",
                 callCount,
-                getCpuTime().minus(startCpu).toMillis() / 1e3);
+                ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3);
     }
 
     private void measureRun(List<SegmentHistory> histories, int threadCount) {
@@ -183,12 +183,12 @@ public final class TracerBenchmark {
         IntConsumer setEndOffsets = tailRound -> IntStream.range(0, groups.size())
                 .forEach(group -> groups.get(group).endOffset = tailOffsets.get(group)[tailRound]);
         setEndOffsets.accept(0);
-        Duration startCpu = getCpuTime();
-        long startGcMillis = getGcMillis();
+        Duration startCpu = ProcessTimes.getCpuTime();
+        long startGcMillis = ProcessTimes.getGcMillis();
         long startJitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
         double seconds = measureMillis(() -> round.run(groups, List.of())) / 1e3;
-        double cpuSeconds = getCpuTime().minus(startCpu).toMillis() / 1e3;
-        long gcMillis = getGcMillis() - startGcMillis;
+        double cpuSeconds = ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3;
+        long gcMillis = ProcessTimes.getGcMillis() - startGcMillis;
         long jitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - startJitMillis;
         Histogram callMicros = new Histogram(2);
         groups.forEach(group -> callMicros.add(group.callMicros));
@@ -265,15 +265,5 @@ public final class TracerBenchmark {
         long startNanos = System.nanoTime();
         task.run();
         return (System.nanoTime() - startNanos) / 1e6;
-    }
-
-    private static Duration getCpuTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-    }
-
-    private static long getGcMillis() {
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                .sum();
     }
 }

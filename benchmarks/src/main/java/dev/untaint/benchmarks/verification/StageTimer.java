@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.verification;
 
+import dev.untaint.benchmarks.figures.ProcessTimes;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -7,7 +8,7 @@ import java.util.function.Consumer;
 final class StageTimer {
     private final Consumer<String> progress;
     private long startNanos = System.nanoTime();
-    private Duration startCpuTime = getCpuTime();
+    private Duration startCpuTime = ProcessTimes.getCpuTime();
 
     StageTimer(Consumer<String> progress) {
         this.progress = progress;
@@ -16,7 +17,7 @@ final class StageTimer {
     /** Ends the stage that did {@code description}, and starts the next. */
     void finishStage(String description) {
         long endNanos = System.nanoTime();
-        Duration endCpuTime = getCpuTime();
+        Duration endCpuTime = ProcessTimes.getCpuTime();
         Runtime runtime = Runtime.getRuntime();
         progress.accept("  %s in %.1f s (%.1f s of CPU, %,d MiB of heap in use)"
                 .formatted(
@@ -26,9 +27,5 @@ final class StageTimer {
                         (runtime.totalMemory() - runtime.freeMemory()) >> 20));
         startNanos = endNanos;
         startCpuTime = endCpuTime;
-    }
-
-    private static Duration getCpuTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }
