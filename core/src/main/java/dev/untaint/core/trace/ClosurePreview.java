@@ -1,30 +1,31 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a closure would change in one log group, as of its end offset. It is computed on the calling thread, which may
- * be any, and takes about as much memory as a tracer. Not thread-safe.
- */
+/** What a closure would change in one log group, as of its end offset. Visitors run on several threads at once. */
 public final class ClosurePreview {
+    private static final int KEYS_PER_TASK = 2_048;
+    /** The objects of a {@link Field} or of an operation, without the bytes of names and values. */
+    private static final int OBJECT_BYTES = 256;
+
+    /** An effect that a member emitted. */
+    public record Effect(ShardInfo shard, FeedItem.MemberEffect effect) {}
+
     /**
      * A field that a member wrote.
      *
@@ -40,28 +41,17 @@ public final class ClosurePreview {
             FeedItem.@Nullable Compensation compensation,
             long taintedRequests) {}
 
-    private final Tracer tracer;
-    private final TraceContext context;
-    private final FieldReplay replay;
-    private final HistoryReader reader;
-    private final RequestSet markedIds = new RequestSet();
+    private record KeyRange(FieldTable table, int fromRow, int toRow) {}
 
-    /**
-     * {@code earlierClosures} are the committed repairs before {@code closure}, in epoch order.
-     *
-     * @throws MemoryBudgetException if the budget of {@code memory} has no room for the preview
-     */
-    public ClosurePreview(
-            History history,
-            Topology topology,
-            Closure closure,
-            List<Closure> earlierClosures,
-            MemoryBudget.Reservation memory) {
-        tracer = Tracer.rebuild(history, topology, closure, earlierClosures, memory);
-        context = tracer.context;
-        replay = new FieldReplay(context);
-        reader = history.createReader();
-        for (MemberBatch batch : closure.batches()) {
+    private final TraceContext context;
+    private final ReportMemory memory;
+    private final BudgetedIdSet markedIds;
+
+    private ClosurePreview(ClosureScan scan, TraceContext context) {
+        this.context = context;
+        memory = scan.memory();
+        markedIds = new BudgetedIdSet(memory);
+        for (MemberBatch batch : scan.closure().batches()) {
             for (int index = 0; index < batch.size(); index++) {
                 if (batch.causes()[index] == MemberBatch.MARKED) {
                     markedIds.add(batch.ids()[index]);
@@ -70,42 +60,69 @@ public final class ClosurePreview {
         }
     }
 
-    /** Visits the members' effects, until {@code visitor} returns false. */
-    public void visitEffects(BiPredicate<ShardInfo, FeedItem.MemberEffect> visitor) {
-        tracer.feeds.visitEffects(visitor);
+    public static void visitEffects(ClosureScan scan, Consumer<ScanTasks.Results<Effect>> visitor) {
+        scan.tasks()
+                .forEachMemberBatch(
+                        scan.closure(), batch -> visitor.accept(action -> readEffects(scan, batch, action)));
     }
 
     /**
-     * Visits each field that has a compensation or tainted a member, until {@code visitor} returns false. The fields of
-     * one key are consecutive. A symbolic compensation may have no operations, and may equal the current value.
+     * Visits, for each key that has any, the fields that have a compensation or tainted a member. A symbolic
+     * compensation may have no operations, and may equal the current value.
+     *
+     * @throws MemoryBudgetException if the scan's memory has no room for the preview
      */
-    public void visitFields(Predicate<Field> visitor) {
-        for (Partition partition : tracer.partitions.getAll()) {
-            FieldTable table = partition.table;
-            for (int keyRow = 0; keyRow < table.getKeyCount(); keyRow++) {
-                if (!visitKey(table, keyRow, visitor)) {
-                    return;
+    public static void visitKeys(ClosureScan scan, Consumer<ScanTasks.Results<List<Field>>> visitor) {
+        WrittenFields fields = new WrittenFields(scan);
+        ClosurePreview preview = new ClosurePreview(scan, fields.context);
+        List<KeyRange> ranges = new ArrayList<>();
+        for (FieldTable table : fields.tables) {
+            for (int row = 0; row < table.getKeyCount(); row += KEYS_PER_TASK) {
+                ranges.add(new KeyRange(table, row, Math.min(row + KEYS_PER_TASK, table.getKeyCount())));
+            }
+        }
+        // A hot key has an early row, and its long task should start first.
+        ranges.sort(Comparator.comparingInt(KeyRange::fromRow));
+        scan.tasks().forEach(ranges, range -> visitor.accept(action -> preview.replayKeys(range, action)));
+    }
+
+    private static void readEffects(ClosureScan scan, MemberBatch members, Consumer<Effect> action) {
+        scan.visitWritingSteps(members, (_, shard, step) -> {
+            for (OpCursor op = step.rewindOps(); op.next(); ) {
+                if (op.getKind() == OpCursor.Kind.EMIT) {
+                    Op.Emit emit = (Op.Emit) op.decode();
+                    var effect = new FeedItem.MemberEffect(
+                            emit.effectId(), step.getRequestId(), emit.type(), emit.payload());
+                    action.accept(new Effect(shard, effect));
+                }
+            }
+        });
+    }
+
+    private void replayKeys(KeyRange range, Consumer<List<Field>> action) {
+        FieldTable table = range.table;
+        HistoryReader reader = context.history.createReader();
+        try (FieldReplay replay = new FieldReplay(context, memory);
+                ReportMemory.Allocation allocation = memory.createAllocation()) {
+            for (int keyRow = range.fromRow; keyRow < range.toRow; keyRow++) {
+                KeySummary key = new KeySummary(findMemberScans(reader, table, keyRow), allocation);
+                for (int row = table.getLastField(keyRow);
+                        row != NameTable.NOT_FOUND;
+                        row = table.getPreviousField(row)) {
+                    FieldName name = table.getName(row);
+                    FieldSummary field = new FieldSummary(key);
+                    long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
+                    field.finish(name, replay.replay(name, fromOffset, context.endOffset, field));
+                }
+                if (!key.fields.isEmpty()) {
+                    action.accept(key.fields);
                 }
             }
         }
     }
 
-    private boolean visitKey(FieldTable table, int keyRow, Predicate<Field> visitor) {
-        long[] scanOffsets = findMemberScans(table, keyRow);
-        for (int row = table.getLastField(keyRow); row != NameTable.NOT_FOUND; row = table.getPreviousField(row)) {
-            FieldSummary summary = new FieldSummary(scanOffsets);
-            FoldState state = replay.replay(table, row, context.endOffset, summary);
-            summary.countScans(context.endOffset, state);
-            if ((state.isDirty() || summary.getTaintedCount() > 0)
-                    && !visitor.test(summary.createField(table.getName(row), state))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** Returns the offsets of the get_alls of tainted members on a key. */
-    private long[] findMemberScans(FieldTable table, int keyRow) {
+    private long[] findMemberScans(HistoryReader reader, FieldTable table, int keyRow) {
         long fromOffset = Long.MAX_VALUE;
         for (int row = table.getLastField(keyRow); row != NameTable.NOT_FOUND; row = table.getPreviousField(row)) {
             fromOffset = Math.min(fromOffset, table.get(row, FieldTable.Column.START_OFFSET));
@@ -126,17 +143,43 @@ public final class ClosurePreview {
         return context.members.contains(requestId) && !markedIds.contains(requestId);
     }
 
-    private final class FieldSummary implements FieldReplay.Visitor {
+    /** The results of one key, and the memory that they retain. */
+    private static final class KeySummary {
+        final List<Field> fields = new ArrayList<>();
+
         private final long[] scanOffsets;
-        private final LongOpenHashSet readerIds = new LongOpenHashSet(0);
+        private final ReportMemory.Allocation allocation;
+        private long byteCount;
+
+        KeySummary(long[] scanOffsets, ReportMemory.Allocation allocation) {
+            this.scanOffsets = scanOffsets;
+            this.allocation = allocation;
+            addBytes((long) scanOffsets.length * Long.BYTES);
+        }
+
+        void addBytes(long deltaBytes) {
+            byteCount += deltaBytes;
+            allocation.growTo(byteCount);
+        }
+
+        int countScansBefore(long offset) {
+            int index = Arrays.binarySearch(scanOffsets, offset);
+            return index >= 0 ? index : ~index;
+        }
+    }
+
+    private final class FieldSummary implements FieldReplay.Visitor {
+        private final KeySummary key;
         private final List<FeedItem.OperationCall> operations = new ArrayList<>();
-        private long scanCount;
+        private @Nullable BudgetedIdSet readerIds;
+        private long operationBytes;
+        private long taintedCount;
         private long gapOffset;
         private long version;
         private int shardId;
 
-        FieldSummary(long[] scanOffsets) {
-            this.scanOffsets = scanOffsets;
+        FieldSummary(KeySummary key) {
+            this.key = key;
         }
 
         @Override
@@ -144,52 +187,56 @@ public final class ClosurePreview {
             countScans(record.fromOffset, before);
             long requestId = record.getRequestId(0);
             if (before.isTainted()
-                    && isTaintedMember(requestId)
-                    && record.observesDifference(0, record.size(), before)) {
-                readerIds.add(requestId);
+                    && record.observesDifference(0, record.size(), before)
+                    && isTaintedMember(requestId)) {
+                readerIds = readerIds == null ? new BudgetedIdSet(memory) : readerIds;
+                taintedCount += readerIds.add(requestId) ? 1 : 0;
             }
             shardId = record.lastShardId;
             version = record.lastWritePosition > 0 ? record.lastWritePosition : version;
             for (int index = 0; index < record.size(); index++) {
                 if (record.isSurvivingOperation(index)) {
                     operations.add(record.getOperationCall(index));
+                    long byteCount = (long) OBJECT_BYTES
+                            + EventBlock.getValueBytes(operations.getLast().argument());
+                    operationBytes += byteCount;
+                    key.addBytes(byteCount);
                 }
             }
             if (!after.isSymbolic()) {
                 operations.clear();
+                key.addBytes(-operationBytes);
+                operationBytes = 0;
             }
+        }
+
+        /** Adds the field to its key, if it has a compensation or tainted a member. */
+        void finish(FieldName name, FoldState state) {
+            countScans(context.endOffset, state);
+            if (readerIds != null) {
+                readerIds.close();
+            }
+            if (!state.isDirty() && taintedCount == 0) {
+                return;
+            }
+            String keyName = name.getKey();
+            String fieldName = name.getField();
+            long expectedVersion = state.getReal() instanceof Value.Absent ? 0 : version;
+            FeedItem.Compensation compensation = state.isDirty()
+                    ? new FeedItem.Compensation(keyName, fieldName, expectedVersion, state.getClean(), operations)
+                    : null;
+            ShardInfo shard = context.topology.getShard(shardId);
+            key.fields.add(new Field(shard, keyName, fieldName, state.getReal(), compensation, taintedCount));
+            key.addBytes((long) OBJECT_BYTES + name.key.length + name.field.length);
+            key.addBytes((long) EventBlock.getValueBytes(state.getReal()) + EventBlock.getValueBytes(state.getClean()));
         }
 
         /** Counts the get_alls between the previous record and {@code toOffset}. */
-        void countScans(long toOffset, FoldState state) {
+        private void countScans(long toOffset, FoldState state) {
             if (state.isDirty()) {
-                scanCount += countScansBefore(toOffset) - countScansBefore(gapOffset);
+                taintedCount += key.countScansBefore(toOffset) - key.countScansBefore(gapOffset);
             }
             gapOffset = toOffset + 1;
-        }
-
-        long getTaintedCount() {
-            return readerIds.size() + scanCount;
-        }
-
-        Field createField(FieldName name, FoldState state) {
-            long expectedVersion = state.getReal() instanceof Value.Absent ? 0 : version;
-            FeedItem.Compensation compensation = state.isDirty()
-                    ? new FeedItem.Compensation(
-                            name.getKey(), name.getField(), expectedVersion, state.getClean(), operations)
-                    : null;
-            return new Field(
-                    context.topology.getShard(shardId),
-                    name.getKey(),
-                    name.getField(),
-                    state.getReal(),
-                    compensation,
-                    getTaintedCount());
-        }
-
-        private int countScansBefore(long offset) {
-            int index = Arrays.binarySearch(scanOffsets, offset);
-            return index >= 0 ? index : ~index;
         }
     }
 }

@@ -17,9 +17,20 @@ final class DirtyVersions {
     private static final int BYTES = 2;
     private static final int SYMBOLIC = 3;
 
+    /** With the entry of a cache. */
+    private static final int FIXED_BYTES = 480;
+    /** With the lists' spare capacity, and the copy while one of them grows. */
+    private static final int BYTES_PER_VERSION = 38;
+
     private final LongArrayList positions = new LongArrayList();
     private final IntArrayList kinds = new IntArrayList();
     private final LongArrayList numbers = new LongArrayList();
+    private final boolean withNumbers;
+
+    /** Without {@code withNumbers}, the versions answer {@link #isDirty} only. */
+    DirtyVersions(boolean withNumbers) {
+        this.withNumbers = withNumbers;
+    }
 
     /** Returns versions that are dirty wherever one of {@code fields} is. They answer {@link #isDirty} only. */
     static DirtyVersions merge(List<DirtyVersions> fields) {
@@ -36,7 +47,7 @@ final class DirtyVersions {
             }
         }
         LongArrays.quickSort(positions.elements(), changes.elements(), 0, positions.size());
-        DirtyVersions merged = new DirtyVersions();
+        DirtyVersions merged = new DirtyVersions(false);
         long dirtyCount = 0;
         for (int index = 0; index < positions.size(); index++) {
             dirtyCount += changes.getLong(index);
@@ -51,7 +62,7 @@ final class DirtyVersions {
     void addState(long position, FoldState state) {
         if (!state.isDirty()) {
             addVersion(position, CLEAN, 0);
-        } else if (state.isSymbolic()) {
+        } else if (!withNumbers || state.isSymbolic()) {
             addVersion(position, SYMBOLIC, 0);
         } else if (state.getClean() instanceof Value.Bytes) {
             addVersion(position, BYTES, 0);
@@ -60,7 +71,11 @@ final class DirtyVersions {
         }
     }
 
-    int size() {
+    long getAllocatedBytes() {
+        return FIXED_BYTES + (long) size() * BYTES_PER_VERSION;
+    }
+
+    private int size() {
         return positions.size();
     }
 

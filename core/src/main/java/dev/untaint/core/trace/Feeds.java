@@ -1,13 +1,11 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.EffectBatch;
-import dev.untaint.core.repair.FeedItem;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -15,7 +13,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,19 +62,6 @@ final class Feeds {
             effects.addresses.add(effectItems.add(item, item.length));
             effectCount++;
         });
-    }
-
-    /** Visits all effects, shard by shard, until {@code visitor} returns false. */
-    void visitEffects(BiPredicate<ShardInfo, FeedItem.MemberEffect> visitor) {
-        for (ShardInfo shard : context.topology.getShards()) {
-            ShardEffects effects = effectsByShard.get(shard.id());
-            for (int index = 0; effects != null && index < effects.addresses.size(); index++) {
-                FeedItem item = ChunkWriter.ITEM_CODEC.decode(effectItems.getBytes(effects.addresses.getLong(index)));
-                if (!visitor.test(shard, (FeedItem.MemberEffect) item)) {
-                    return;
-                }
-            }
-        }
     }
 
     long getEffectCount() {

@@ -1,9 +1,14 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.history.Index;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** Folds one field of a final closure record by record, and shows each to a visitor. It keeps no timeline. */
-final class FieldReplay {
+/**
+ * Folds one field of a final closure record by record, and shows each to a visitor. It keeps no timeline. One thread
+ * uses it at a time.
+ */
+final class FieldReplay implements AutoCloseable {
+    private static final int PAGE_RECORDS = 4_096;
+
     interface Visitor {
         /** {@code record} has the events of one record, with the reads of members. Both states are only lent. */
         void visit(EventBlock record, FoldState before, FoldState after);
@@ -11,30 +16,46 @@ final class FieldReplay {
 
     private final TraceContext context;
     private final EventLoader loader;
+    private final ReportMemory.Allocation allocation;
+    private final LongArrayList offsets = new LongArrayList();
+    private long lastKeyTerm;
 
-    FieldReplay(TraceContext context) {
+    FieldReplay(TraceContext context, ReportMemory memory) {
         this.context = context;
-        this.loader = new EventLoader(context);
+        loader = new EventLoader(context);
+        allocation = memory.createAllocation();
     }
 
     /** Returns the state at {@code toOffset}, or before the first record that sees the closure's own repair. */
-    FoldState replay(FieldTable table, int row, long toOffset, Visitor visitor) {
-        FieldName name = table.getName(row);
-        long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
+    FoldState replay(FieldName name, long fromOffset, long toOffset, Visitor visitor) {
+        if (name.keyTerm != lastKeyTerm) {
+            lastKeyTerm = name.keyTerm;
+            loader.clearLargeRecords();
+        }
         FoldState state = new FoldState();
-        loader.reader.visitOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, offset -> {
-            if (loader.hasReachedEpoch(offset, context.job.epoch())) {
-                return false;
+        for (long nextOffset = fromOffset; nextOffset < toOffset; ) {
+            nextOffset = loader.findOffsets(name, nextOffset, toOffset, PAGE_RECORDS, offsets);
+            for (int index = 0; index < offsets.size(); index++) {
+                loader.reader.prefetchFrom(offsets, index);
+                long offset = offsets.getLong(index);
+                if (loader.hasReachedEpoch(offset, context.job.epoch())) {
+                    return state;
+                }
+                EventBlock record = new EventBlock(offset, 1);
+                loader.loadRecord(name, offset, true, record);
+                allocation.growTo(loader.getAllocatedBytes());
+                if (record.size() > 0) {
+                    FoldState before = state.copy();
+                    record.applyStep(0, record.size(), state);
+                    visitor.visit(record, before, state);
+                }
             }
-            EventBlock record = new EventBlock(offset, 1);
-            loader.loadRecord(name, offset, true, record);
-            if (record.size() > 0) {
-                FoldState before = state.copy();
-                record.applyStep(0, record.size(), state);
-                visitor.visit(record, before, state);
-            }
-            return true;
-        });
+        }
         return state;
+    }
+
+    @Override
+    public void close() {
+        allocation.close();
     }
 }

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -41,12 +40,6 @@ final class MemberLoader {
 
     long getFirstWriteOffset() {
         return firstWriteOffset;
-    }
-
-    BitSet getWrittenShardIds() {
-        BitSet shardIds = new BitSet();
-        tasks.forEach(task -> shardIds.or(task.writtenShardIds));
-        return shardIds;
     }
 
     /** Loads the members with the sorted {@code requestIds}. Returns the work done. */
@@ -112,7 +105,6 @@ final class MemberLoader {
         final Candidates children = new Candidates();
         final EffectBuffer effects = new EffectBuffer();
         final LongArrayList deferredOffsets = new LongArrayList();
-        final BitSet writtenShardIds = new BitSet();
         final MemberWrites[] writesByPartition = new MemberWrites[Partitions.COUNT];
         long firstWriteOffset = Long.MAX_VALUE;
 
@@ -164,7 +156,6 @@ final class MemberLoader {
                 // An unknown shard fails here, with its id in the message.
                 long serviceHash = context.getServiceHash(
                         context.topology.getShard(reader.getShardId()).id());
-                writtenShardIds.set(reader.getShardId());
                 firstWriteOffset = Math.min(firstWriteOffset, offset);
                 long keyTerm = Terms.ofKey(serviceHash, step.getKey());
                 writesByPartition[Partitions.getIndex(keyTerm)].addStep(offset, serviceHash, keyTerm, step);

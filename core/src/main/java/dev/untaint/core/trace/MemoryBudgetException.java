@@ -1,10 +1,10 @@
 package dev.untaint.core.trace;
 
-/** A report needs a tracer for which the node's memory budget has no room. */
+/** A report needs more memory than the node's budget has left. */
 public final class MemoryBudgetException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    MemoryBudgetException(String message) {
+    public MemoryBudgetException(String message) {
         super(message);
     }
 }

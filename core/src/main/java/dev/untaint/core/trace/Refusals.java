@@ -46,11 +46,14 @@ final class Refusals {
         if (allocatedBytes + otherBytes <= maxBytes) {
             return "";
         }
-        String problem = "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT)
-                + " MiB after " + members.getCount() + " requests";
+        return "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT) + " MiB after "
+                + members.getCount() + " requests" + describeRemedy(allocatedBytes, otherBytes, maxBytes);
+    }
+
+    static String describeRemedy(long allocatedBytes, long otherBytes, long maxBytes) {
         return allocatedBytes > maxBytes
-                ? problem + "; give the log nodes more heap, or narrow the selector"
-                : problem + "; other plans, containments and reports use "
+                ? "; give the log nodes more heap, or narrow the selector"
+                : "; other plans, containments and reports use "
                         + Math.ceilDiv(otherBytes, 1 << MEBIBYTE_SHIFT)
                         + " MiB of it, so try again when they have ended, or give the log nodes more heap";
     }

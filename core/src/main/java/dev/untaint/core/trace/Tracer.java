@@ -4,7 +4,6 @@ import dev.untaint.core.cluster.Background;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayDeque;
@@ -78,32 +77,6 @@ public final class Tracer {
     }
 
     /**
-     * Returns an idle tracer with the fields and effects of {@code closure}, computed on the calling thread.
-     *
-     * @throws MemoryBudgetException if the budget of {@code memory} has no room for it
-     */
-    static Tracer rebuild(
-            History history,
-            Topology topology,
-            Closure closure,
-            List<Closure> earlierClosures,
-            MemoryBudget.Reservation memory) {
-        TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
-        Tracer tracer = new Tracer(job, history, topology, new Workers(null), memory);
-        List<MemberBatch> batches = closure.batches();
-        for (boolean idle = false; !idle; ) {
-            idle = tracer.advance(new TraceInput(closure.endOffset(), 0, batches, List.of(), List.of()))
-                    .idle();
-            batches = List.of();
-            String shortage = tracer.reserveMemory();
-            if (!shortage.isEmpty()) {
-                throw new MemoryBudgetException(shortage);
-            }
-        }
-        return tracer;
-    }
-
-    /**
      * Does a bounded amount of work. A ready feed that gets no chunk and is still unsent must be offered again. After a
      * refusal, calls do nothing, and the tracer is never idle.
      */
@@ -131,11 +104,6 @@ public final class Tracer {
     /** Returns an estimate of the memory that the tracer and its members use. */
     public long getAllocatedBytes() {
         return context.members.getAllocatedBytes() + partitions.getAllocatedBytes() + feeds.getAllocatedBytes();
-    }
-
-    /** Returns the shards on which members wrote. */
-    BitSet getWrittenShardIds() {
-        return memberLoader.getWrittenShardIds();
     }
 
     /** Returns the refusal for a lack of memory, or an empty string. */

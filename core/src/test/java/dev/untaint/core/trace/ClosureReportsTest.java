@@ -3,6 +3,7 @@ package dev.untaint.core.trace;
 import static dev.untaint.core.trace.TestCluster.ATTACKER;
 import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.untaint.core.cluster.MemoryBudget;
@@ -11,39 +12,91 @@ import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The exposed queries and the preview of a closure. */
 class ClosureReportsTest {
     private final TestCluster cluster = new TestCluster(1, 1);
     private final List<QueryRead> reads = new ArrayList<>();
-    private final List<String> exposedPrincipals = new ArrayList<>();
+    private final List<String> exposedPrincipals = Collections.synchronizedList(new ArrayList<>());
 
-    /** Each query has its own principal, which names it. It reads twice, and must be reported once. */
+    /** Each query has its own principal, which names it. */
     private void runQuery(String principal, Consumer<StepBuilder> body) {
         RequestInfo request = cluster.createRequest(principal);
         StepBuilder step = cluster.startStep(request, 0, "key");
         body.accept(step);
         QueryRead read = new QueryRead(
                 request.id(), principal, cluster.closures.size(), "key", cluster.getPosition(0), step.ops);
-        reads.addAll(List.of(read, read));
+        reads.add(read);
     }
 
     private boolean findExposed(TestRun run, long lostCount) {
         cluster.append(0, new StreamRecord.QueryBatch(QueryReads.encode(reads), lostCount));
-        Closure closure = run.getClosures().getFirst();
-        return ExposedQueries.find(
-                cluster.histories.getFirst(),
-                cluster.topology,
-                closure,
-                cluster.getClosures(0, closure.epoch() - 1),
-                new MemoryBudget(Long.MAX_VALUE).createReservation(),
-                (_, principal) -> exposedPrincipals.add(principal));
+        return findExposed(run.createScan(0));
+    }
+
+    private boolean findExposed(ClosureScan scan) {
+        return ExposedQueries.find(scan, results -> results.forEach(read -> exposedPrincipals.add(read.principal())));
+    }
+
+    private ClosureScan createLimitedScan(long maxBytes) {
+        cluster.append(0, new StreamRecord.QueryBatch(QueryReads.encode(reads), 0));
+        reads.clear();
+        return TestRun.traceAttacker(cluster).createScan(0, new ReportMemory(new MemoryBudget(maxBytes)));
+    }
+
+    @Test
+    void versionsThatExceedTheBudgetTogetherAreEvictedAndFoldedAgain() {
+        List<String> fields =
+                IntStream.range(0, 4_000).mapToObj(index -> "field" + index).toList();
+        fields.forEach(field -> cluster.runRequest(ATTACKER, 0, "key", step -> step.set(field, 1)));
+        fields.forEach(field -> runQuery("first " + field, step -> step.get(field)));
+        fields.forEach(field -> runQuery("second " + field, step -> step.get(field)));
+
+        assertThat(findExposed(createLimitedScan(1 << 20))).isTrue();
+
+        assertThat(exposedPrincipals).hasSize(2 * fields.size()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void counterWhoseValuesExceedTheBudgetIsRefusedOnlyIfAQueryNeedsThem() {
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.add("count", 1));
+        IntStream.range(0, 10_000).forEach(_ -> cluster.runRequest(USER, 0, "key", step -> step.add("count", 1)));
+        runQuery("get", step -> step.get("count"));
+        assertThat(findExposed(createLimitedScan(200_000))).isTrue();
+        assertThat(exposedPrincipals).containsExactly("get");
+
+        runQuery("at_least", step -> step.atLeast("count", 10_001));
+        ClosureScan scan = createLimitedScan(200_000);
+
+        assertThatThrownBy(() -> findExposed(scan))
+                .isInstanceOf(MemoryBudgetException.class)
+                .hasMessageContaining("give the log nodes more heap");
+    }
+
+    @Test
+    void previewOfManyTasksHasEachFieldAndEffectOnce() {
+        int requestCount = 70_000;
+        for (int index = 0; index < requestCount; index++) {
+            cluster.runRequest(
+                    ATTACKER, 0, "key" + index, step -> step.set("field", 1).emit());
+        }
+        ClosureScan scan = TestRun.traceAttacker(cluster).createScan(0);
+
+        List<ClosurePreview.Field> fields = TestRun.previewFields(scan);
+        List<FeedItem.MemberEffect> effects = TestRun.previewEffects(scan);
+
+        assertThat(fields).hasSize(requestCount);
+        assertThat(fields.stream().map(ClosurePreview.Field::key).distinct()).hasSize(requestCount);
+        assertThat(effects).hasSize(requestCount);
+        assertThat(effects.stream().map(FeedItem.MemberEffect::effectId).distinct())
+                .hasSize(requestCount);
     }
 
     @Test
@@ -98,10 +151,8 @@ class ClosureReportsTest {
                 USER, 0, "key", step -> step.get("rate").get("rate").emit());
         cluster.runRequest(USER, 0, "key", StepBuilder::getAll);
         cluster.runRequest(USER, 0, "key", step -> step.set("rate", 2));
-        ClosurePreview preview = TestRun.traceAttacker(cluster).createPreview(0);
-        List<ClosurePreview.Field> fields = new ArrayList<>();
-        preview.visitFields(fields::add);
-        assertThat(fields)
+        ClosureScan scan = TestRun.traceAttacker(cluster).createScan(0);
+        assertThat(TestRun.previewFields(scan))
                 .extracting(
                         ClosurePreview.Field::field,
                         ClosurePreview.Field::currentValue,
@@ -114,8 +165,8 @@ class ClosureReportsTest {
                                 new Value.Int(1),
                                 new FeedItem.Compensation("key", "note", 1, Value.ABSENT, List.of()),
                                 1L));
-        List<Long> emitterIds = new ArrayList<>();
-        preview.visitEffects((_, effect) -> emitterIds.add(effect.requestId()));
-        assertThat(emitterIds).containsExactly(payout.id());
+        assertThat(TestRun.previewEffects(scan))
+                .map(FeedItem.MemberEffect::requestId)
+                .containsExactly(payout.id());
     }
 }

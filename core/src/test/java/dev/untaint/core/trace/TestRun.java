@@ -12,6 +12,7 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -128,13 +129,30 @@ final class TestRun {
         return run;
     }
 
-    ClosurePreview createPreview(int group) {
-        return new ClosurePreview(
+    ClosureScan createScan(int group, ReportMemory memory) {
+        return new ClosureScan(
                 cluster.histories.get(group),
                 cluster.topology,
                 getClosures().get(group),
                 cluster.getClosures(group, epoch - 1),
-                new MemoryBudget(Long.MAX_VALUE).createReservation());
+                new ScanTasks(new TestBackground(4, true)),
+                memory);
+    }
+
+    ClosureScan createScan(int group) {
+        return createScan(group, new ReportMemory(new MemoryBudget(Long.MAX_VALUE)));
+    }
+
+    static List<ClosurePreview.Field> previewFields(ClosureScan scan) {
+        List<ClosurePreview.Field> fields = Collections.synchronizedList(new ArrayList<>());
+        ClosurePreview.visitKeys(scan, keys -> keys.forEach(fields::addAll));
+        return fields;
+    }
+
+    static List<FeedItem.MemberEffect> previewEffects(ClosureScan scan) {
+        List<FeedItem.MemberEffect> effects = Collections.synchronizedList(new ArrayList<>());
+        ClosurePreview.visitEffects(scan, results -> results.forEach(result -> effects.add(result.effect())));
+        return effects;
     }
 
     TestRun runRound() {

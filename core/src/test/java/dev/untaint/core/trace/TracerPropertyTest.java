@@ -168,12 +168,14 @@ class TracerPropertyTest {
     private static void assertPreviewMatchesFeeds(TestCluster cluster, TestRun run) {
         for (int group = 0; group < run.groups.size(); group++) {
             List<FeedItem.Compensation> compensations = new ArrayList<>();
-            run.createPreview(group).visitFields(field -> {
+            for (ClosurePreview.Field field : TestRun.previewFields(run.createScan(group))) {
                 TestCluster.Cell cell =
                         cluster.getFields(field.shard().id(), field.key()).get(field.field());
                 assertThat(field.currentValue()).isEqualTo(cell == null ? Value.ABSENT : cell.value());
-                return field.compensation() == null || compensations.add(field.compensation());
-            });
+                if (field.compensation() != null) {
+                    compensations.add(field.compensation());
+                }
+            }
             assertThat(new HashSet<>(compensations))
                     .isEqualTo(run.groups.get(group).shardIds.stream()
                             .flatMap(shardId -> run.getFeed(shardId).getCompensations().stream())

@@ -13,7 +13,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
@@ -25,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -226,7 +224,8 @@ class TracerTest {
 
     @Test
     void tracersAndPreviewsShareOneMemoryBudget() {
-        IntStream.range(0, 100).forEach(index -> runAttack(step -> step.set("field" + index, 1)));
+        IntStream.range(0, 100)
+                .forEach(index -> cluster.runRequest(ATTACKER, 0, "key" + index, step -> step.set("field", 1)));
         TestRun unlimited = TestRun.traceAttacker(cluster);
         MemoryBudget budget =
                 new MemoryBudget(unlimited.groups.getFirst().tracer.getAllocatedBytes() * 3 / 2);
@@ -234,16 +233,13 @@ class TracerTest {
                         cluster, cluster.selectPrincipal(ATTACKER), TestBackground.SEQUENTIAL, 0, 100, budget)
                 .runRound()
                 .getOutput();
-        Closure closure = unlimited.getClosures().getFirst();
-        Function<MemoryBudget.Reservation, ClosurePreview> createPreview = memory ->
-                new ClosurePreview(cluster.histories.getFirst(), cluster.topology, closure, List.of(), memory);
 
-        try (MemoryBudget.Reservation memory = budget.createReservation()) {
-            assertThat(createPreview.apply(memory)).isNotNull();
+        try (ReportMemory memory = new ReportMemory(budget)) {
+            assertThat(TestRun.previewFields(unlimited.createScan(0, memory))).hasSize(100);
             assertThat(trace.get().refusal()).contains("memory budget", "other plans");
         }
         assertThat(trace.get().idle()).isTrue();
-        assertThatThrownBy(() -> createPreview.apply(budget.createReservation()))
+        assertThatThrownBy(() -> TestRun.previewFields(unlimited.createScan(0, new ReportMemory(budget))))
                 .isInstanceOf(MemoryBudgetException.class)
                 .hasMessageContaining("other plans");
     }

@@ -102,6 +102,9 @@ public final class AdminServer implements AutoCloseable {
                             : Map.of("error", error.getCode(), "message", String.valueOf(error.getMessage())));
             return;
         }
+        if (failure instanceof MemoryBudgetException) {
+            LOG.warn("{} is cut off with {}: {}", context.path(), error.getCode(), error.getMessage());
+        }
         try {
             context.res().sendError(ABORT_STATUS); // A list that breaks off must not look complete.
         } catch (IOException abortFailure) {

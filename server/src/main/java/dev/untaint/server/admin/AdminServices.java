@@ -3,6 +3,7 @@ package dev.untaint.server.admin;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.replica.NodeReplicas;
 import java.util.function.Supplier;
@@ -30,7 +31,15 @@ record AdminServices(
                 routing,
                 groups,
                 new ScanThreads(),
-                new Reports(local, groups, replicas.getDataDirectory()));
+                new Reports(
+                        local,
+                        groups,
+                        replicas.getDataDirectory(),
+                        replicas.getContext().tracerBudget()));
+    }
+
+    ReportMemory createReportMemory() {
+        return new ReportMemory(replicas.getContext().tracerBudget());
     }
 
     Topology getTopology() {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The changed fields, the effects and the broken rules of a repair. */
 record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summary summary) {
@@ -20,7 +19,7 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
             long total,
             List<ServiceFields> services,
             List<EffectCount> effects,
-            List<ObjectNode> topFields,
+            List<ChangeScan.TopField> topFields,
             long violations) {}
 
     static ChangesSection build(GroupCalls groups, long repairId, Callable<RowFile> files) throws Exception {
@@ -29,21 +28,22 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
         RowFile violations = files.call();
         Map<String, Long> fieldCounts = new TreeMap<>();
         Map<SignOff.Category, Long> effectCounts = new TreeMap<>(Worklist.CATEGORY_ORDER);
-        List<ObjectNode> topFields = new ArrayList<>();
-        groups.merge(GroupReportEndpoints.getPath(repairId, "preview")).forEachRow(row -> {
-            ChangeScan.Kind kind = ChangeScan.Kind.valueOf(Json.getText(row, GroupReportEndpoints.KIND_MEMBER));
-            row.remove(GroupReportEndpoints.KIND_MEMBER);
-            switch (kind) {
+        List<ChangeScan.TopField> topFields = new ArrayList<>();
+        groups.mergeBlocks(repairId, "preview").forEachBlock(block -> {
+            switch (block.getKind()) {
                 case CHANGE -> {
-                    changes.append(row);
-                    fieldCounts.merge(Json.getText(row, "service"), 1L, Long::sum);
+                    block.forEachLine(changes::append);
+                    fieldCounts.merge(block.getLabel(0), (long) block.rowCount(), Long::sum);
                 }
                 case EFFECT -> {
-                    effects.append(row);
-                    effectCounts.merge(Worklist.getCategory(row), 1L, Long::sum);
+                    block.forEachLine(effects::append);
+                    var category = new SignOff.Category(block.getLabel(0), block.getLabel(1), block.getLabel(2));
+                    effectCounts.merge(category, (long) block.rowCount(), Long::sum);
                 }
-                case VIOLATION -> violations.append(row);
-                case TOP_FIELD -> topFields.add(row);
+                case VIOLATION -> block.forEachLine(violations::append);
+                case TOP_FIELD ->
+                    block.forEachLine(line -> topFields.add(Json.MAPPER.readValue(line, ChangeScan.TopField.class)));
+                default -> throw new IllegalStateException("unexpected block of kind " + block.getKind());
             }
         });
         for (RowFile file : List.of(changes, effects, violations)) {
@@ -62,7 +62,7 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
                                 entry.getValue()))
                         .toList(),
                 topFields.stream()
-                        .sorted(ChangeScan.BY_TAINTED_REQUESTS.reversed())
+                        .sorted(ChangeScan.TopField.ORDER)
                         .limit(ChangeScan.TOP_FIELD_COUNT)
                         .toList(),
                 violations.getRowCount());

@@ -1,14 +1,12 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.Lists;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import dev.untaint.core.trace.BudgetedIdSet;
+import dev.untaint.core.trace.ReportMemory;
 import java.util.List;
 import java.util.function.Consumer;
-import tools.jackson.databind.node.ObjectNode;
 
-/** The exposed queries of all log groups, each once. A query that read in several groups is reported by each. */
-final class ExposedList implements Lists.RowSource {
+/** The exposed queries of all log groups, each once. The groups report each exposed read of a query. */
+final class ExposedList {
     private final GroupCalls groups;
     private final long repairId;
     private boolean incomplete;
@@ -31,16 +29,13 @@ final class ExposedList implements Lists.RowSource {
         return incomplete;
     }
 
-    @Override
-    public void forEachRow(Consumer<ObjectNode> sink) throws Exception {
-        LongOpenHashSet listedIds = new LongOpenHashSet();
-        boolean singleGroup = groups.getGroupCount() == 1;
-        groups.merge(GroupReportEndpoints.getPath(repairId, "exposed")).forEachRow(row -> {
-            if (row.isEmpty()) {
-                incomplete = true;
-            } else if (singleGroup || listedIds.add(Json.getRequestId(row, "request_id"))) {
-                sink.accept(row);
-            }
-        });
+    /** Passes the JSON of each row to {@code sink}. */
+    void forEachLine(ReportMemory memory, Consumer<byte[]> sink) throws Exception {
+        try (BudgetedIdSet listedIds = new BudgetedIdSet(memory)) {
+            groups.mergeBlocks(repairId, "exposed").forEachBlock(block -> {
+                incomplete |= block.getKind() == RowBlock.Kind.INCOMPLETE;
+                block.forEachLine(index -> listedIds.add(block.requestIds()[index]), sink);
+            });
+        }
     }
 }

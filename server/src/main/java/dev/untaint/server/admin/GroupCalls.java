@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
@@ -61,10 +62,11 @@ final class GroupCalls {
             List<T> results = new ArrayList<>();
             for (Future<T> future : executor.invokeAll(calls)) {
                 if (future.state() == Future.State.FAILED) {
-                    throw future.exceptionNow() instanceof ApiException error
-                            ? error
-                            : ApiException.createUnavailable(
-                                    future.exceptionNow().toString());
+                    throw switch (future.exceptionNow()) {
+                        case ApiException error -> error;
+                        case MemoryBudgetException error -> error;
+                        case Throwable error -> ApiException.createUnavailable(error.toString());
+                    };
                 }
                 results.add(future.resultNow());
             }
@@ -91,14 +93,39 @@ final class GroupCalls {
 
     /** Reads the lists of all groups at once, and passes their rows to {@code sink} one at a time. */
     void interleave(String target, @Nullable Object request, Consumer<ObjectNode> sink) throws InterruptedException {
-        Object lock = new Object();
+        Consumer<ObjectNode> sharedSink = synchronize(sink);
         callAll(group -> {
-            forEachRow(group, target, request, row -> {
-                synchronized (lock) {
-                    sink.accept(row);
-                }
-            });
+            forEachRow(group, target, request, sharedSink);
             return group;
         });
+    }
+
+    /** Passes the blocks of one group's {@code part} of a report to {@code sink}. */
+    void forEachBlock(int group, long repairId, String part, Consumer<RowBlock> sink) throws IOException {
+        String target = Routing.addGroup(GroupReportEndpoints.getBlocksPath(repairId, part), group);
+        try (InputStream body = leaders.get(group, target, LeaderClient.LONG_TIMEOUT)) {
+            RowBlock.readAll(body, sink);
+        }
+    }
+
+    /** Returns the blocks of the {@code part} of all groups, in any order. */
+    RowBlock.Source mergeBlocks(long repairId, String part) {
+        return sink -> {
+            Consumer<RowBlock> sharedSink = synchronize(sink);
+            callAll(group -> {
+                forEachBlock(group, repairId, part, sharedSink);
+                return group;
+            });
+        };
+    }
+
+    /** Returns a consumer that lets one thread at a time call {@code sink}. */
+    static <T> Consumer<T> synchronize(Consumer<T> sink) {
+        Object lock = new Object();
+        return item -> {
+            synchronized (lock) {
+                sink.accept(item);
+            }
+        };
     }
 }

@@ -1,6 +1,5 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
@@ -9,14 +8,14 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.trace.ClosurePreview;
-import dev.untaint.core.trace.ExposedQueries;
+import dev.untaint.core.trace.ClosureScan;
+import dev.untaint.core.trace.ReportMemory;
+import dev.untaint.core.trace.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * A repair's closure with the history of this node's log group. It holds only immutable data, so any thread may use it.
@@ -29,8 +28,7 @@ record GroupClosure(
         History history,
         Closure closure,
         List<Closure> earlierClosures,
-        boolean committed,
-        MemoryBudget tracerBudget) {
+        boolean committed) {
     /** Reads the closure of the call's repair, or throws why this node cannot serve it. */
     static GroupClosure read(AdminServices services, Context context) {
         long repairId = RepairEndpoints.getRepairId(context);
@@ -52,8 +50,7 @@ record GroupClosure(
                     group.getHistory(),
                     closure,
                     group.getClosuresBefore(closure.epoch()),
-                    committed,
-                    services.replicas().getContext().tracerBudget());
+                    committed);
         });
     }
 
@@ -62,17 +59,8 @@ record GroupClosure(
         return closure.firstOffset() >= history.getStartOffset();
     }
 
-    void usePreview(Consumer<ClosurePreview> action) {
-        try (MemoryBudget.Reservation memory = tracerBudget.createReservation()) {
-            action.accept(new ClosurePreview(history, topology, closure, earlierClosures, memory));
-        }
-    }
-
-    /** See {@link ExposedQueries#find}. */
-    boolean findExposedQueries(ExposedQueries.Visitor visitor) {
-        try (MemoryBudget.Reservation memory = tracerBudget.createReservation()) {
-            return ExposedQueries.find(history, topology, closure, earlierClosures, memory, visitor);
-        }
+    ClosureScan createScan(ScanTasks tasks, ReportMemory memory) {
+        return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory);
     }
 
     /** Returns the cause of a member, or -1 if {@code requestId} is not one. */

@@ -4,11 +4,21 @@ import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.ClosureScan;
+import dev.untaint.core.trace.ExposedQueries;
+import dev.untaint.core.trace.MemoryBudgetException;
+import dev.untaint.core.trace.ReportMemory;
+import dev.untaint.core.trace.ScanTasks;
+import dev.untaint.server.admin.RowBlock.Category;
+import dev.untaint.server.admin.RowBlock.Kind;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.replica.ShardInspections;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
-import io.javalin.http.Handler;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -18,17 +28,15 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One log group's part of each list of a repair. {@link ReportEndpoints} and {@link Reports} combine the parts. */
 final class GroupReportEndpoints {
-    /** The member that tells the rows of the part {@code preview} apart. */
-    static final String KIND_MEMBER = "kind";
-
     private static final String PATH = AccessControl.INTERNAL_PATH + "repairs/";
+    private static final String BLOCKS_PREFIX = "blocks/";
 
     /** Covers the difference between the clocks of two shards. */
     private static final long CLOCK_MARGIN_MILLIS = 1_000;
 
-    /** Writes the rows of one part. */
+    /** Writes the rows of one part. Any thread may call {@code sink}. */
     private interface Part {
-        void produce(GroupClosure source, Consumer<ObjectNode> sink);
+        void produce(GroupClosure source, ClosureScan scan, Consumer<RowBlock> sink);
     }
 
     private final AdminServices services;
@@ -41,77 +49,106 @@ final class GroupReportEndpoints {
         return PATH + repairId + "/" + part;
     }
 
+    static String getBlocksPath(long repairId, String part) {
+        return getPath(repairId, BLOCKS_PREFIX + part);
+    }
+
     void register(RoutesConfig routes) {
-        registerPart(routes, "requests", _ -> false, GroupReportEndpoints::listRequestIds);
-        registerPart(routes, "timed-out", _ -> false, GroupReportEndpoints::listTimedOut);
-        registerPart(routes, "changes", source -> !source.committed(), listChanges(ChangeScan.Kind.CHANGE));
-        registerPart(routes, "effects", source -> !source.committed(), listChanges(ChangeScan.Kind.EFFECT));
-        registerPart(routes, "violations", _ -> true, listChanges(ChangeScan.Kind.VIOLATION));
-        registerPart(routes, "preview", _ -> true, this::listPreview);
-        registerPart(routes, "members", _ -> true, (source, sink) -> new MemberScan(source).listMembers(sink));
-        registerPart(routes, "undone", _ -> true, (source, sink) -> new MemberScan(source).listUndone(sink));
-        registerPart(routes, "exposed", _ -> true, GroupReportEndpoints::listExposed);
+        registerPart(routes, "requests", _ -> false, (source, _, sink) -> listRequestIds(source, sink));
+        registerPart(routes, "timed-out", _ -> false, (source, _, sink) -> listTimedOut(source, sink));
+        registerPart(routes, "changes", source -> !source.committed(), listChanges(Kind.CHANGE));
+        registerPart(routes, "effects", source -> !source.committed(), listChanges(Kind.EFFECT));
+        registerPart(routes, "violations", _ -> true, listChanges(Kind.VIOLATION));
+        registerPart(
+                routes, "preview", _ -> true, listChanges(Kind.CHANGE, Kind.EFFECT, Kind.VIOLATION, Kind.TOP_FIELD));
+        registerPart(routes, "members", _ -> true, listMembers(false));
+        registerPart(routes, "undone", _ -> true, listMembers(true));
+        registerPart(routes, "exposed", _ -> true, (_, scan, sink) -> listExposed(scan, sink));
         routes.get(PATH + "{id}/query-gaps", services.routing().onGroup(this::checkQueryGaps));
     }
 
     private void registerPart(RoutesConfig routes, String name, Predicate<GroupClosure> isScan, Part part) {
-        Handler list = services.routing().asGroupList(context -> {
+        routes.get(PATH + "{id}/" + BLOCKS_PREFIX + name, services.routing().onGroup(context -> {
             GroupClosure source = GroupClosure.read(services, context);
-            Routing.ListWriter writer = json -> part.produce(source, row -> Json.writeLine(json, row));
-            return isScan.test(source) ? services.scans().wrap(writer) : writer;
-        });
-        routes.get(PATH + "{id}/" + name, list);
+            if (isScan.test(source)) {
+                services.scans().requireCapacity();
+                OutputStream body = startResponse(context);
+                services.scans().run(tasks -> writePart(part, source, tasks, body));
+            } else {
+                writePart(part, source, new ScanTasks(null), startResponse(context));
+            }
+        }));
+    }
+
+    /** Sends the headers at once, because the caller tries another replica if they are late. */
+    private static OutputStream startResponse(Context context) throws IOException {
+        context.contentType(ContentType.APPLICATION_OCTET_STREAM).res().flushBuffer();
+        return context.res().getOutputStream();
+    }
+
+    private void writePart(Part part, GroupClosure source, ScanTasks tasks, OutputStream body) {
+        Consumer<byte[]> output = GroupCalls.synchronize(bytes -> Lists.writeBytes(body, bytes));
+        try (ReportMemory memory = services.createReportMemory()) {
+            part.produce(source, source.createScan(tasks, memory), block -> output.accept(block.encode()));
+        } catch (MemoryBudgetException error) {
+            String message = "log group " + source.group() + ": " + error.getMessage();
+            output.accept(
+                    RowBlock.createEmpty(Category.of(Kind.REFUSAL, message)).encode());
+        }
     }
 
     /** Every group holds all members, so only the first lists them. */
-    private static void listRequestIds(GroupClosure source, Consumer<ObjectNode> sink) {
+    private static void listRequestIds(GroupClosure source, Consumer<RowBlock> sink) {
+        RowBlockWriter writer = new RowBlockWriter(sink);
         for (MemberBatch batch : source.group() == 0 ? source.closure().batches() : List.<MemberBatch>of()) {
             for (int index = 0; index < batch.size(); index++) {
-                sink.accept(Json.createObject()
-                        .put("request_id", Ids.formatRequestId(batch.ids()[index]))
-                        .put("marked", batch.causes()[index] == MemberBatch.MARKED));
+                boolean marked = batch.causes()[index] == MemberBatch.MARKED;
+                writer.addRow(
+                        Category.of(Kind.PLAIN),
+                        createRequestRow(batch.ids()[index]).put("marked", marked));
             }
         }
+        writer.flush();
     }
 
-    private static void listTimedOut(GroupClosure source, Consumer<ObjectNode> sink) {
+    private static void listTimedOut(GroupClosure source, Consumer<RowBlock> sink) {
+        RowBlockWriter writer = new RowBlockWriter(sink);
         source.forEachRecord(StreamRecord.RepairFinished.class, (shard, record) -> {
             for (long requestId : record.timedOutRequestIds()) {
-                sink.accept(Json.createObject()
-                        .put("request_id", Ids.formatRequestId(requestId))
-                        .put("service", shard.service()));
+                writer.addRow(
+                        Category.of(Kind.PLAIN), createRequestRow(requestId).put("service", shard.service()));
             }
         });
+        writer.flush();
     }
 
-    private Part listChanges(ChangeScan.Kind kind) {
-        return (source, sink) -> new ChangeScan(
-                        source, services.replicas().getInspections(), Set.of(kind), (_, row) -> sink.accept(row))
-                .run();
+    private Part listChanges(Kind... kinds) {
+        return (source, scan, sink) ->
+                new ChangeScan(source, scan, services.replicas().getInspections(), Set.of(kinds), sink).run();
     }
 
-    /** Lists all kinds of row from one replay. */
-    private void listPreview(GroupClosure source, Consumer<ObjectNode> sink) {
-        new ChangeScan(
-                        source,
-                        services.replicas().getInspections(),
-                        Set.of(ChangeScan.Kind.values()),
-                        (kind, row) -> sink.accept(row.put(KIND_MEMBER, kind.name())))
-                .run();
+    private static Part listMembers(boolean undoneOnly) {
+        return (source, scan, sink) -> new MemberScan(source.group(), scan, undoneOnly, sink).run();
     }
 
-    /** Ends with an empty row if the history says that query records are missing. */
-    private static void listExposed(GroupClosure source, Consumer<ObjectNode> sink) {
-        boolean complete = source.findExposedQueries((requestId, principal) -> {
-            sink.accept(Json.createObject()
-                    .put("request_id", Ids.formatRequestId(requestId))
-                    .put("principal", principal)
-                    .put("time", Json.formatTime(Ids.getTimeMillis(requestId))));
-            return true;
+    private static void listExposed(ClosureScan scan, Consumer<RowBlock> sink) {
+        boolean complete = ExposedQueries.find(scan, reads -> {
+            RowBlockWriter writer = new RowBlockWriter(sink);
+            reads.forEach(read -> writer.addRequest(
+                    Category.of(Kind.EXPOSED),
+                    read.requestId(),
+                    createRequestRow(read.requestId())
+                            .put("principal", read.principal())
+                            .put("time", Json.formatTime(Ids.getTimeMillis(read.requestId())))));
+            writer.flush();
         });
         if (!complete) {
-            sink.accept(Json.createObject());
+            sink.accept(RowBlock.createEmpty(Category.of(Kind.INCOMPLETE)));
         }
+    }
+
+    private static ObjectNode createRequestRow(long requestId) {
+        return Json.createObject().put("request_id", Ids.formatRequestId(requestId));
     }
 
     /** Has the shards flush their query records, and answers whether any may be missing. */

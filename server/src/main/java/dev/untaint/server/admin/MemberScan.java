@@ -1,76 +1,143 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.ClosureScan;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RequestRows;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Reads the steps of a closure's members in one log group. It lists the members whose origin is in the group, and
- * counts the writes of all. A member without one gets an empty description from the group of the shard in its id.
+ * Reads the steps of a closure's members in one log group, in parallel tasks. It lists the members whose origin is in
+ * the group, and counts the writes of all. The group of the shard in a member's id lists it even without its origin.
+ *
+ * <p>A request's origin is where its id was created: the first step of a client's request, or the step that sent a
+ * child request. So a child request has a row even if it never ran.
  */
 final class MemberScan {
-    private final GroupClosure source;
-    private final GroupHistory history;
+    private static final int MAX_BUFFERED_OFFSETS = 1 << 16;
+
+    private final ClosureScan scan;
+    private final boolean undoneOnly;
+    private final Consumer<RowBlock> sink;
     private final Activity activity = new Activity();
     private final BitSet localShardIds = new BitSet();
-    private @Nullable ObjectNode origin;
 
-    MemberScan(GroupClosure source) {
-        this.source = source;
-        history = new GroupHistory(source.history(), source.topology());
-        source.topology().getShards().stream()
-                .filter(shard -> shard.group() == source.group())
+    /** With {@code undoneOnly}, it lists the members that are not marked, with their inputs, and counts no writes. */
+    MemberScan(int group, ClosureScan scan, boolean undoneOnly, Consumer<RowBlock> sink) {
+        this.scan = scan;
+        this.undoneOnly = undoneOnly;
+        this.sink = sink;
+        scan.topology().getShards().stream()
+                .filter(shard -> shard.group() == group)
                 .forEach(shard -> localShardIds.set(shard.id()));
     }
 
-    /** Lists every member, and then the cells of the {@link Activity}, which have no {@code request_id}. */
-    void listMembers(Consumer<ObjectNode> sink) {
-        scan(false, sink);
-        activity.getCells().forEach(cell -> sink.accept(Json.MAPPER.valueToTree(cell)));
+    void run() {
+        scan.tasks().forEachMemberBatch(scan.closure(), members -> new Task(members).run());
+        RowBlockWriter writer = new RowBlockWriter(sink);
+        for (Activity.Cell cell : activity.getCells()) {
+            writer.addRow(RowBlock.Category.of(RowBlock.Kind.WRITE_COUNT), Json.MAPPER.valueToTree(cell));
+        }
+        writer.flush();
     }
 
-    /** Lists the members that are not marked, with their inputs. */
-    void listUndone(Consumer<ObjectNode> sink) {
-        scan(true, sink);
-    }
+    private final class Task {
+        private final MemberBatch members;
+        private final HistoryReader reader = scan.history().createReader();
+        private final RowBlockWriter writer = new RowBlockWriter(sink);
+        private final Activity writes = new Activity();
+        private final BitSet listedIndexes = new BitSet();
+        private final LongArrayList offsets = new LongArrayList();
+        /** The range of the members whose steps are in {@link #offsets}. */
+        private int fromIndex;
 
-    private void scan(boolean undoneOnly, Consumer<ObjectNode> sink) {
-        for (MemberBatch batch : source.closure().batches()) {
-            for (int index = 0; index < batch.size(); index++) {
-                long id = batch.ids()[index];
-                long cause = batch.causes()[index];
-                boolean marked = cause == MemberBatch.MARKED;
-                if (undoneOnly && marked) {
-                    continue;
+        private int toIndex;
+
+        Task(MemberBatch members) {
+            this.members = members;
+        }
+
+        void run() {
+            long fromOffset = scan.history().findFirstOffset(Ids.getTimeMillis(members.ids()[0]));
+            long toOffset = scan.history().getEndOffset();
+            for (; fromIndex < members.size(); fromIndex = toIndex) {
+                offsets.clear();
+                while (toIndex < members.size() && offsets.size() < MAX_BUFFERED_OFFSETS) {
+                    long term = Terms.ofRequest(members.ids()[toIndex++]);
+                    reader.findOffsets(Index.REQUEST, term, false, fromOffset, toOffset, Integer.MAX_VALUE, offsets);
                 }
-                readMember(id, undoneOnly);
-                if (origin != null || localShardIds.get(Ids.getShardId(id))) {
-                    ObjectNode row = origin != null ? origin : RequestRows.createUnknown(id);
-                    sink.accept(RequestRows.addCause(row, cause));
+                readSteps();
+            }
+            for (int index = 0; index < members.size(); index++) {
+                if (needsRow(index) && localShardIds.get(Ids.getShardId(members.ids()[index]))) {
+                    addRow(index, null);
+                }
+            }
+            writer.flush();
+            synchronized (activity) {
+                writes.getCells().forEach(activity::add);
+            }
+        }
+
+        /** Reads each step once, even if it sent many of the members. */
+        private void readSteps() {
+            Arrays.sort(offsets.elements(), 0, offsets.size());
+            for (int index = 0; index < offsets.size(); index++) {
+                reader.prefetchFrom(offsets, index);
+                boolean isRepeat = index > 0 && offsets.getLong(index) == offsets.getLong(index - 1);
+                RecordView view = isRepeat ? null : reader.read(offsets.getLong(index));
+                if (view != null && view.decode() instanceof StreamRecord.Step step) {
+                    addStep(scan.topology().getShard(reader.getShardId()), step);
                 }
             }
         }
-    }
 
-    private void readMember(long id, boolean withInput) {
-        origin = null;
-        history.visitRequest(id, (_, shard, step) -> {
-            if (origin == null) {
-                origin = RequestRows.findOrigin(id, shard, step, withInput);
+        private void addStep(ShardInfo shard, StreamRecord.Step step) {
+            int index = findMember(step.request().id());
+            if (step.input() != null && step.request().parentId() == Ids.NONE && needsRow(index)) {
+                addRow(index, RequestRows.describeStep(shard, step, undoneOnly));
             }
-            long writeCount = step.request().id() == id
-                    ? step.ops().stream().filter(Op.Write.class::isInstance).count()
-                    : 0;
-            if (writeCount > 0) {
-                activity.add(
-                        new Activity.Cell(shard.service(), step.handler(), Ids.getTimeMillis(id), 0, 0, writeCount));
+            long writeCount = 0;
+            for (Op op : step.ops()) {
+                if (op instanceof Op.Write) {
+                    writeCount++;
+                } else if (op instanceof Op.Send send && needsRow(findMember(send.childId()))) {
+                    addRow(findMember(send.childId()), RequestRows.describeChild(step.request(), send, undoneOnly));
+                }
             }
-        });
+            if (!undoneOnly && index >= 0 && writeCount > 0) {
+                long timeMillis = Ids.getTimeMillis(step.request().id());
+                writes.add(new Activity.Cell(shard.service(), step.handler(), timeMillis, 0, 0, writeCount));
+            }
+        }
+
+        /** Returns a negative index for a request outside the current range. */
+        private int findMember(long requestId) {
+            return Arrays.binarySearch(members.ids(), fromIndex, toIndex, requestId);
+        }
+
+        private boolean needsRow(int index) {
+            return index >= 0
+                    && !listedIndexes.get(index)
+                    && !(undoneOnly && members.causes()[index] == MemberBatch.MARKED);
+        }
+
+        private void addRow(int index, @Nullable ObjectNode row) {
+            listedIndexes.set(index);
+            writer.addMember(members.ids()[index], members.causes()[index], row);
+        }
     }
 }

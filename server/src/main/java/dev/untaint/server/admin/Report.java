@@ -1,5 +1,7 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
@@ -23,6 +25,15 @@ final class Report implements AutoCloseable {
 
     private record ExposedSection(RowFile rows, ExposedSummary summary) {}
 
+    private record SectionFactory(Path directory, MemoryBudget budget, Precondition precondition) {
+        <T> ReportSection<T> create(ReportSection.Builder<T> builder) {
+            return new ReportSection<>(directory, budget, (files, memory) -> {
+                precondition.await();
+                return builder.build(files, memory);
+            });
+        }
+    }
+
     private final boolean committed;
     private final long createdMillis;
     private final ReportSection<RequestsSection> requests;
@@ -35,17 +46,18 @@ final class Report implements AutoCloseable {
     Report(
             GroupCalls groups,
             Path directory,
+            MemoryBudget budget,
             long repairId,
             boolean committed,
             long createdMillis,
             Precondition precondition) {
         this.committed = committed;
         this.createdMillis = createdMillis;
-        requests =
-                createSection(directory, precondition, files -> RequestsSection.build(groups, repairId, files.call()));
-        changes = createSection(directory, precondition, files -> ChangesSection.build(groups, repairId, files));
-        exposed = createSection(directory, precondition, files -> buildExposed(groups, repairId, files.call()));
-        worklist = createSection(directory, precondition, files -> Worklist.build(groups, repairId, files.call()));
+        SectionFactory sections = new SectionFactory(directory, budget, precondition);
+        requests = sections.create((files, memory) -> RequestsSection.build(groups, repairId, files.call(), memory));
+        changes = sections.create((files, _) -> ChangesSection.build(groups, repairId, files));
+        exposed = sections.create((files, memory) -> buildExposed(groups, repairId, files.call(), memory));
+        worklist = sections.create((files, memory) -> Worklist.build(groups, repairId, files.call(), memory));
     }
 
     boolean isCommitted() {
@@ -88,7 +100,7 @@ final class Report implements AutoCloseable {
         }
     }
 
-    /** Returns the sections that are ready. {@code changes} and {@code exposed} each need a tracer, so run in turn. */
+    /** Returns the sections that are ready. {@code changes} and {@code exposed} run in turn, to need less memory. */
     ObjectNode createSummary() throws InterruptedException {
         ObjectNode json = Json.createObject()
                 .put("ready", false)
@@ -120,17 +132,10 @@ final class Report implements AutoCloseable {
         Stream.of(requests, changes, exposed, worklist).forEach(ReportSection::close);
     }
 
-    private static <T> ReportSection<T> createSection(
-            Path directory, Precondition precondition, ReportSection.Builder<T> builder) {
-        return new ReportSection<>(directory, files -> {
-            precondition.await();
-            return builder.build(files);
-        });
-    }
-
-    private static ExposedSection buildExposed(GroupCalls groups, long repairId, RowFile rows) throws Exception {
+    private static ExposedSection buildExposed(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory)
+            throws Exception {
         ExposedList list = ExposedList.prepare(groups, repairId);
-        list.forEachRow(rows::append);
+        list.forEachLine(memory, rows::append);
         rows.finish();
         return new ExposedSection(rows, new ExposedSummary(rows.getRowCount(), list.isIncomplete()));
     }

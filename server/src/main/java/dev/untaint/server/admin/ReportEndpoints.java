@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
@@ -8,9 +9,11 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The lists and the summary of a repair. A stream is computed by the groups' leaders as it is read, and is not kept.
@@ -19,12 +22,19 @@ import tools.jackson.databind.JsonNode;
 final class ReportEndpoints {
     private static final String INCOMPLETE_HEADER = "Untaint-Incomplete";
 
+    /** Produces the JSON of each row of a list. */
+    private interface LineSource {
+        void forEachLine(Consumer<byte[]> sink) throws Exception;
+    }
+
+    private final AdminServices services;
     private final LeaderClient leaders;
     private final Routing routing;
     private final GroupCalls groups;
     private final Reports reports;
 
     ReportEndpoints(AdminServices services) {
+        this.services = services;
         leaders = services.leaders();
         routing = services.routing();
         groups = services.groups();
@@ -75,41 +85,57 @@ final class ReportEndpoints {
             AuditEndpoints.recordExport(leaders, context, repairId, list.getPath());
         }
         if (!csv && !filtered && list != RepairList.EXPOSED && list != RepairList.UNDONE) {
-            relayParts(context, GroupReportEndpoints.getPath(repairId, list.getPath()));
+            relayParts(context, repairId, list);
             return;
         }
-        Lists.RowSource source = openRows(context, repairId, list);
         Predicate<JsonNode> filter = Parameters.createFilter(context, list.getFilters());
-        Lists.stream(
-                context,
-                list.getColumns(),
-                sink -> source.forEachRow(row -> {
-                    if (filter.test(row)) {
-                        sink.accept(row);
-                    }
-                }));
+        try (ReportMemory memory = services.createReportMemory()) {
+            LineSource source = openLines(context, repairId, list, memory);
+            if (csv || filtered) {
+                Lists.stream(
+                        context,
+                        list.getColumns(),
+                        sink -> source.forEachLine(line -> {
+                            ObjectNode row = Json.parseRow(line);
+                            if (filter.test(row)) {
+                                sink.accept(row);
+                            }
+                        }));
+                return;
+            }
+            OutputStream body = context.contentType(Json.LINES_TYPE).res().getOutputStream();
+            byte[] lineFeed = {'\n'};
+            source.forEachLine(line -> {
+                Lists.writeBytes(body, line);
+                Lists.writeBytes(body, lineFeed);
+            });
+        }
     }
 
-    private Lists.RowSource openRows(Context context, long repairId, RepairList list) throws InterruptedException {
+    private LineSource openLines(Context context, long repairId, RepairList list, ReportMemory memory)
+            throws InterruptedException {
+        RowBlock.Source blocks = groups.mergeBlocks(repairId, list == RepairList.REQUESTS ? "members" : list.getPath());
         return switch (list) {
             case EXPOSED -> {
                 ExposedList exposed = ExposedList.prepare(groups, repairId);
                 context.header(INCOMPLETE_HEADER, Boolean.toString(exposed.isIncomplete()));
-                yield exposed;
+                yield sink -> exposed.forEachLine(memory, sink);
             }
-            case REQUESTS -> new MemberList(groups, repairId, "members", _ -> {});
-            case UNDONE -> new MemberList(groups, repairId, "undone", _ -> {});
-            default -> groups.merge(GroupReportEndpoints.getPath(repairId, list.getPath()));
+            case REQUESTS, UNDONE -> sink -> MemberList.forEachLine(blocks, memory, new MemberList.Observer() {}, sink);
+            default -> sink -> blocks.forEachBlock(block -> block.forEachLine(sink));
         };
     }
 
     /** Copies the lines of all groups, or of the one that the call names, without parsing them. */
-    private void relayParts(Context context, String path) throws IOException {
-        String target = Routing.setListType(context) ? path + "?compression=zstd" : path;
+    private void relayParts(Context context, long repairId, RepairList list) throws IOException {
+        boolean compressed = Routing.setListType(context);
+        OutputStream body = context.res().getOutputStream();
+        Consumer<RowBlock> sink =
+                block -> Lists.writeBytes(body, compressed ? block.compressedLines() : block.decompressLines());
         for (int group : routing.selectGroups(context)) {
-            try (InputStream lines = leaders.get(group, Routing.addGroup(target, group), LeaderClient.LONG_TIMEOUT)) {
-                lines.transferTo(context.res().getOutputStream());
-            }
+            groups.forEachBlock(group, repairId, list.getPath(), sink);
         }
+        // Zero bytes are no valid zstd stream, so even an empty list has a frame.
+        sink.accept(RowBlock.createEmpty(RowBlock.Category.of(RowBlock.Kind.PLAIN)));
     }
 }

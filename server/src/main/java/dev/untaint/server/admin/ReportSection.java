@@ -1,5 +1,8 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.trace.MemoryBudgetException;
+import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.RowFile;
 import java.io.IOException;
@@ -19,25 +22,29 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One part of a report, which a thread of its own computes at the first request, once. A failure is reported to one
- * caller, and the next request tries again. The section owns the files that the computation creates. Thread-safe.
+ * caller, and the next request tries again. The section owns the files and the memory of the computation. Thread-safe.
  */
 final class ReportSection<T> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReportSection.class);
 
     /** Computes the result, and creates its files through {@code files}. */
     interface Builder<T> {
-        T build(Callable<RowFile> files) throws Exception;
+        T build(Callable<RowFile> files, ReportMemory memory) throws Exception;
     }
 
     private final Path directory;
+    private final MemoryBudget budget;
     private final Builder<T> builder;
     private final List<RowFile> files = new ArrayList<>();
+    private ReportMemory memory;
     private @Nullable FutureTask<T> task;
     private boolean closed;
 
-    ReportSection(Path directory, Builder<T> builder) {
+    ReportSection(Path directory, MemoryBudget budget, Builder<T> builder) {
         this.directory = directory;
+        this.budget = budget;
         this.builder = builder;
+        memory = new ReportMemory(budget);
     }
 
     synchronized boolean isRunning() {
@@ -56,6 +63,9 @@ final class ReportSection<T> implements AutoCloseable {
             if (failure.getCause() instanceof ApiException error) {
                 throw error;
             }
+            if (failure.getCause() instanceof MemoryBudgetException error) {
+                throw error;
+            }
             LOG.warn("a section of a report failed", failure.getCause());
             throw ApiException.createUnavailable("the report failed: " + failure.getCause());
         }
@@ -67,13 +77,13 @@ final class ReportSection<T> implements AutoCloseable {
         if (task != null) {
             task.cancel(true);
         }
-        closeFiles();
+        releaseResources();
     }
 
     /** Makes the next request compute the section again. It must not be running. */
     synchronized void discardResult() {
         task = null;
-        closeFiles();
+        releaseResources();
     }
 
     /** Starts the computation unless it has started, or throws 202 if the section is closed. */
@@ -86,7 +96,8 @@ final class ReportSection<T> implements AutoCloseable {
             throw ApiException.createNotReady();
         }
         if (task == null) {
-            task = new FutureTask<>(() -> builder.build(this::createFile));
+            ReportMemory taskMemory = memory;
+            task = new FutureTask<>(() -> builder.build(this::createFile, taskMemory));
             Thread.ofPlatform().name("admin-report").daemon().start(task);
         }
         return task;
@@ -103,11 +114,11 @@ final class ReportSection<T> implements AutoCloseable {
     private synchronized void discardFailed(FutureTask<T> failed) {
         if (failed.equals(task)) {
             task = null;
-            closeFiles();
+            releaseResources();
         }
     }
 
-    private void closeFiles() {
+    private void releaseResources() {
         for (RowFile file : files) {
             try {
                 file.close();
@@ -116,5 +127,7 @@ final class ReportSection<T> implements AutoCloseable {
             }
         }
         files.clear();
+        memory.close();
+        memory = new ReportMemory(budget);
     }
 }

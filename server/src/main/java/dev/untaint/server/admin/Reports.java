@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.server.admin.format.ApiException;
 import java.nio.file.Path;
@@ -17,14 +18,16 @@ final class Reports implements AutoCloseable {
     private final LocalReplicas local;
     private final GroupCalls groups;
     private final Path directory;
+    private final MemoryBudget budget;
 
     /** The least recently used report is first. */
     private final LinkedHashMap<Long, Report> reports = new LinkedHashMap<>();
 
-    Reports(LocalReplicas local, GroupCalls groups, Path directory) {
+    Reports(LocalReplicas local, GroupCalls groups, Path directory, MemoryBudget budget) {
         this.local = local;
         this.groups = groups;
         this.directory = directory;
+        this.budget = budget;
     }
 
     /** Returns the report of a repair. With {@code refresh}, one that is not being computed is replaced. */
@@ -46,7 +49,7 @@ final class Reports implements AutoCloseable {
             report = null;
         }
         if (report == null) {
-            report = new Report(groups, directory, repairId, done, nowMillis, () -> awaitClosure(repairId));
+            report = new Report(groups, directory, budget, repairId, done, nowMillis, () -> awaitClosure(repairId));
         }
         reports.put(repairId, report);
         if (reports.size() > MAX_REPORTS) {

@@ -1,27 +1,22 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.record.Ids;
-import dev.untaint.server.admin.format.Json;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.RowFile;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.JsonNode;
 
 /** The members of a closure, and how they spread over handlers, services and time. */
 record RequestsSection(RowFile rows, Summary summary) {
     /** The requests of a handler of service {@code to} whose cause is a request of one of service {@code from}. */
-    record Flow(String from, String fromHandler, String to, String toHandler, long requests) {
-        Flow withRequests(long count) {
-            return new Flow(from, fromHandler, to, toHandler, count);
-        }
-    }
+    record Flow(String from, String fromHandler, String to, String toHandler, long requests) {}
 
     private record RootHandler(String service, String name) {}
 
@@ -32,70 +27,79 @@ record RequestsSection(RowFile rows, Summary summary) {
             Activity.Timeline timeline,
             List<Flow> flows) {}
 
-    static RequestsSection build(GroupCalls groups, long repairId, RowFile rows) throws Exception {
+    static RequestsSection build(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory) throws Exception {
         Activity activity = new Activity();
-        FlowCounter flows = new FlowCounter();
-        new MemberList(groups, repairId, "members", activity::add).forEachRow(row -> {
-            rows.append(row);
-            flows.addMember(row);
-            long timeMillis = Ids.getTimeMillis(Json.getRequestId(row, "request_id"));
-            activity.add(new Activity.Cell(
-                    Json.getText(row, "service"),
-                    Json.getText(row, "handler"),
-                    timeMillis,
-                    1,
-                    row.path("marked").asBoolean() ? 1 : 0,
-                    0));
-        });
+        List<Flow> flows;
+        try (ReportMemory.Allocation allocation = memory.createAllocation()) {
+            MemberCounter counter = new MemberCounter(activity, allocation);
+            MemberList.forEachLine(groups.mergeBlocks(repairId, "members"), memory, counter, rows::append);
+            flows = counter.countFlows();
+        }
         rows.finish();
         long marked = activity.getCells().stream()
                 .mapToLong(Activity.Cell::markedRequests)
                 .sum();
         return new RequestsSection(
                 rows,
-                new Summary(
-                        rows.getRowCount(),
-                        marked,
-                        activity.countByHandler(),
-                        activity.createTimeline(),
-                        flows.countFlows()));
+                new Summary(rows.getRowCount(), marked, activity.countByHandler(), activity.createTimeline(), flows));
     }
 
     /** A member may be listed before its cause, so the flows are counted at the end. */
-    private static final class FlowCounter {
+    private static final class MemberCounter implements MemberList.Observer {
+        /** The three lists with their spare capacity, and the copy while one of them grows. */
+        private static final int BYTES_PER_MEMBER = 44;
+
+        private final Activity activity;
+        private final ReportMemory.Allocation allocation;
         private final Map<RootHandler, Integer> handlerIndexes = new LinkedHashMap<>();
         private final LongArrayList ids = new LongArrayList();
         private final LongArrayList causes = new LongArrayList();
-        private final IntArrayList handlers = new IntArrayList();
+        private final LongArrayList handlers = new LongArrayList();
 
-        void addMember(JsonNode row) {
+        MemberCounter(Activity activity, ReportMemory.Allocation allocation) {
+            this.activity = activity;
+            this.allocation = allocation;
+        }
+
+        @Override
+        public void addMember(long requestId, long cause, String service, String handler) {
+            allocation.growTo((long) ids.size() * BYTES_PER_MEMBER);
             int nextIndex = handlerIndexes.size();
-            ids.add(Json.getRequestId(row, "request_id"));
-            causes.add(Json.getRequestId(row, "cause_request_id"));
-            var handler = new RootHandler(Json.getText(row, "service"), Json.getText(row, "handler"));
-            handlers.add((int) handlerIndexes.computeIfAbsent(handler, _ -> nextIndex));
+            ids.add(requestId);
+            causes.add(cause);
+            handlers.add((int) handlerIndexes.computeIfAbsent(new RootHandler(service, handler), _ -> nextIndex));
+            long markedCount = cause == MemberBatch.MARKED ? 1 : 0;
+            activity.add(new Activity.Cell(service, handler, Ids.getTimeMillis(requestId), 1, markedCount, 0));
+        }
+
+        @Override
+        public void addWrites(Activity.Cell writes) {
+            activity.add(writes);
         }
 
         List<Flow> countFlows() {
-            long[] sortedIds = ids.toLongArray();
-            long[] sortedHandlers = handlers.intStream().asLongStream().toArray();
-            LongArrays.radixSort(sortedIds, sortedHandlers);
+            // The lists have grown alike, so their arrays have equal lengths, which the sort requires.
+            LongArrays.radixSort(new long[][] {ids.elements(), causes.elements(), handlers.elements()}, 0, ids.size());
             List<RootHandler> names = List.copyOf(handlerIndexes.keySet());
-            Map<Flow, Long> counts = new HashMap<>();
+            Long2LongOpenHashMap countsByPair = new Long2LongOpenHashMap();
             for (int member = 0; member < ids.size(); member++) {
-                int cause = Arrays.binarySearch(sortedIds, causes.getLong(member));
+                int cause = Arrays.binarySearch(ids.elements(), 0, ids.size(), causes.getLong(member));
                 if (cause >= 0) {
-                    RootHandler from = names.get((int) sortedHandlers[cause]);
-                    RootHandler to = names.get(handlers.getInt(member));
-                    counts.merge(new Flow(from.service, from.name, to.service, to.name, 0), 1L, Long::sum);
+                    countsByPair.addTo(handlers.getLong(cause) * names.size() + handlers.getLong(member), 1);
                 }
             }
-            return counts.entrySet().stream()
-                    .map(entry -> entry.getKey().withRequests(entry.getValue()))
+            return countsByPair.long2LongEntrySet().stream()
+                    .map(entry -> {
+                        RootHandler from = names.get((int) (entry.getLongKey() / names.size()));
+                        RootHandler to = names.get((int) (entry.getLongKey() % names.size()));
+                        return new Flow(from.service, from.name, to.service, to.name, entry.getLongValue());
+                    })
                     .sorted(Comparator.comparingLong(Flow::requests)
                             .reversed()
                             .thenComparing(Flow::from)
-                            .thenComparing(Flow::to))
+                            .thenComparing(Flow::to)
+                            .thenComparing(Flow::fromHandler)
+                            .thenComparing(Flow::toHandler))
                     .toList();
         }
     }

@@ -1,44 +1,65 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.trace.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.transport.BackgroundPool;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * Runs the scans that take time in proportion to an incident. There are few threads, so that scans leave the other
- * cores to live traffic, and they are platform threads, so that a scan never occupies a carrier of the other calls.
- * Past the limit of waiting scans, a call gets 503.
+ * Runs the scans that take time in proportion to an incident, few at a time. Each has a pool of its own, so that a slow
+ * reader blocks no other scan. The pools leave a busy machine's cores to live traffic, as a tracer's does.
  */
 final class ScanThreads implements AutoCloseable {
-    private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+    private static final int MAX_RUNNING_SCANS = Math.clamp(CORE_COUNT / 4, 1, 2);
+
+    /** A thread's buffers and its copies of large records are outside the memory budget, and take a part of this. */
+    private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
+
+    private static final int THREADS_PER_SCAN =
+            Math.clamp(Math.min(CORE_COUNT / 2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD), 1, 8);
     private static final int MAX_WAITING_SCANS = 16;
 
     private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            THREAD_COUNT,
-            THREAD_COUNT,
+            MAX_RUNNING_SCANS,
+            MAX_RUNNING_SCANS,
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("admin-scan-", 0).daemon().factory());
 
-    /** Returns a writer that runs {@code scan} on these threads, and waits for it. */
-    Routing.ListWriter wrap(Routing.ListWriter scan) {
+    /** Throws 503 if too many scans are waiting. */
+    void requireCapacity() {
         if (executor.getQueue().size() >= MAX_WAITING_SCANS) {
             throw ApiException.createUnavailable("the limit of " + MAX_WAITING_SCANS + " waiting scans is reached");
         }
-        return json -> {
-            try {
-                executor.submit(() -> {
-                            scan.write(json);
-                            return json;
-                        })
-                        .get();
-            } catch (ExecutionException error) {
-                throw error.getCause() instanceof Exception cause ? cause : error;
+    }
+
+    /** Runs {@code scan} after those that are waiting, and waits for it. */
+    void run(Consumer<ScanTasks> scan) throws Exception {
+        CompletableFuture<ScanTasks> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            // Closing the pool waits for the scan.
+            try (BackgroundPool pool = new BackgroundPool(Runnable::run, THREADS_PER_SCAN)) {
+                ScanTasks tasks = new ScanTasks(pool);
+                Supplier<ScanTasks> task = () -> {
+                    scan.accept(tasks);
+                    return tasks;
+                };
+                pool.submit(task, result::complete, result::completeExceptionally);
             }
-        };
+        });
+        try {
+            result.get();
+        } catch (ExecutionException error) {
+            throw error.getCause() instanceof Exception cause ? cause : error;
+        }
     }
 
     @Override

@@ -32,6 +32,8 @@ final class ShardEvaluator {
     private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_BATCH_ITEMS = 1_024;
     private static final long MAX_BATCH_BYTES = 512 << 10;
+    /** Bounds the batches of all shards together. */
+    private static final long MAX_TOTAL_BYTES = 4 << 20;
 
     private static final class Batch {
         final List<KeyPreview> keys = new ArrayList<>();
@@ -52,6 +54,7 @@ final class ShardEvaluator {
     private final Set<ShardInfo> shardsWithoutRules = new HashSet<>();
     private final Map<ShardInfo, Batch> batches = new LinkedHashMap<>();
     private final Map<ShardInfo, SentBatch> sentBatches = new LinkedHashMap<>();
+    private long totalBytes;
 
     ShardEvaluator(ShardInspector inspections) {
         this.inspections = inspections;
@@ -96,11 +99,15 @@ final class ShardEvaluator {
         sentBatches.values().removeIf(sent -> sent.batch.getItemCount() == 0);
         batches.clear();
         List.copyOf(sentBatches.keySet()).forEach(this::finishBatch);
+        totalBytes = 0;
     }
 
     private void addBytes(ShardInfo shard, Batch batch, long bytes) {
         batch.bytes += bytes;
-        if (batch.bytes >= MAX_BATCH_BYTES || batch.getItemCount() >= MAX_BATCH_ITEMS) {
+        totalBytes += bytes;
+        if (totalBytes >= MAX_TOTAL_BYTES) {
+            flush();
+        } else if (batch.bytes >= MAX_BATCH_BYTES || batch.getItemCount() >= MAX_BATCH_ITEMS) {
             batches.remove(shard);
             sendBatch(shard, batch);
         }

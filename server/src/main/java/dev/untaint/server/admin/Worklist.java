@@ -4,11 +4,12 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.trace.BudgetedIdSet;
+import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.RowFile;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,15 +42,18 @@ final class Worklist {
     record Summary(long total, long open, List<CategoryCounts> categories) {}
 
     private final RowFile rows;
-    private final Map<Category, LongOpenHashSet> idsByCategory = new TreeMap<>(CATEGORY_ORDER);
+    private final ReportMemory memory;
+    private final Map<Category, BudgetedIdSet> idsByCategory = new TreeMap<>(CATEGORY_ORDER);
 
-    private Worklist(RowFile rows) {
+    private Worklist(RowFile rows, ReportMemory memory) {
         this.rows = rows;
+        this.memory = memory;
     }
 
-    static Worklist build(GroupCalls groups, long repairId, RowFile rows) throws Exception {
-        Worklist worklist = new Worklist(rows);
-        groups.merge(GroupReportEndpoints.getPath(repairId, "effects")).forEachRow(worklist::addEffect);
+    static Worklist build(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory) throws Exception {
+        Worklist worklist = new Worklist(rows, memory);
+        groups.mergeBlocks(repairId, "effects")
+                .forEachBlock(block -> block.forEachLine(line -> worklist.addEffect(Json.parseRow(line))));
         ResubmissionLists.listWorklistEffects(groups, repairId).forEachRow(worklist::addEffect);
         rows.finish();
         return worklist;
@@ -72,9 +76,9 @@ final class Worklist {
         Category category = getCategory(effect);
         if (!SETTLED_STATUSES.contains(category.status())
                 && idsByCategory
-                        .computeIfAbsent(category, _ -> new LongOpenHashSet())
+                        .computeIfAbsent(category, _ -> new BudgetedIdSet(memory))
                         .add(getEffectId(effect))) {
-            rows.append(effect);
+            rows.append(Json.MAPPER.writeValueAsBytes(effect));
         }
     }
 
@@ -93,7 +97,7 @@ final class Worklist {
                     signOffsById.putIfAbsent(effectId, signOff);
                 }
                 for (SignOff.CategorySize signed : signOff.categories()) {
-                    LongOpenHashSet ids = idsByCategory.get(signed.category());
+                    BudgetedIdSet ids = idsByCategory.get(signed.category());
                     if (ids != null && ids.size() == signed.effectCount()) {
                         signOffsByCategory.putIfAbsent(signed.category(), signOff);
                     }
@@ -116,7 +120,7 @@ final class Worklist {
             return rows.readPage(cursor, limit, row -> filter.test(addSignOff(row)));
         }
 
-        private int countOpen(Category category, LongOpenHashSet ids) {
+        private int countOpen(Category category, BudgetedIdSet ids) {
             return signOffsByCategory.containsKey(category)
                     ? 0
                     : ids.size()

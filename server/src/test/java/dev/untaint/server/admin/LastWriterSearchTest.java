@@ -2,7 +2,6 @@ package dev.untaint.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.ByteWriter;
@@ -86,10 +85,7 @@ class LastWriterSearchTest {
         var selector = new Selector("attacker", 0, timeMillis, null, null);
         var closure = new Closure(1, 1, selector, batches, 0, history.getEndOffset());
         return new LastWriterSearch(
-                        new GroupClosure(0, topology, counting, closure, List.of(), false, new MemoryBudget(0)),
-                        "ledger",
-                        "k",
-                        field)
+                        new GroupClosure(0, topology, counting, closure, List.of(), false), "ledger", "k", field)
                 .findWriter();
     }
 

@@ -77,6 +77,10 @@ public final class Json {
         json.writePOJO(row).writeRaw('\n');
     }
 
+    public static ObjectNode parseRow(byte[] line) {
+        return MAPPER.readValue(line, ObjectNode.class);
+    }
+
     /** Reads a call's body, and refuses one that is empty or null. */
     public static <T> T readBody(Context context, Class<T> type) {
         T body = MAPPER.readValue(context.bodyAsBytes(), type);

@@ -1,6 +1,9 @@
 package dev.untaint.server.admin.format;
 
 import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -76,6 +79,15 @@ public final class Lists {
                 page.items().forEach(sink);
             }
         });
+    }
+
+    /** Writes to the body of a response, from a sink that cannot throw {@link IOException}. */
+    public static void writeBytes(OutputStream body, byte[] bytes) {
+        try {
+            body.write(bytes);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     /** Streams all rows. CSV has only {@code columns}. */

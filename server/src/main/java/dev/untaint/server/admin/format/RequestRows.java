@@ -48,25 +48,6 @@ public final class RequestRows {
         return new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId());
     }
 
-    /**
-     * Returns the row of {@code requestId} if {@code step} is where that id was created: the first step of a client's
-     * request, or the step that sent a child request. So a child request has a row even if it never ran.
-     */
-    public static @Nullable ObjectNode findOrigin(
-            long requestId, ShardInfo shard, StreamRecord.Step step, boolean withInput) {
-        if (step.request().id() == requestId) {
-            return step.input() != null && step.request().parentId() == Ids.NONE
-                    ? describeStep(shard, step, withInput)
-                    : null;
-        }
-        for (Op op : step.ops()) {
-            if (op instanceof Op.Send send && send.childId() == requestId) {
-                return describeChild(step.request(), send, withInput);
-            }
-        }
-        return null;
-    }
-
     /** Makes {@code row} that of a member of a closure. */
     public static ObjectNode addCause(ObjectNode row, long cause) {
         return row.put("marked", cause == MemberBatch.MARKED).put("cause_request_id", Json.formatRequestId(cause));

@@ -56,8 +56,8 @@ public final class RowFile implements Closeable {
         return rowCount;
     }
 
-    public void append(ObjectNode row) {
-        byte[] bytes = Json.MAPPER.writeValueAsBytes(row);
+    /** Appends the JSON of one row. */
+    public void append(byte[] bytes) {
         byteCount += Integer.BYTES + (long) bytes.length;
         rowCount++;
         if (byteCount > MAX_BYTES) {
@@ -89,7 +89,7 @@ public final class RowFile implements Closeable {
             if (length <= 0 || length > Math.min(byteCount - offset, MAX_ROW_BYTES)) {
                 throw ApiException.createInvalid("cursor is invalid: " + cursor);
             }
-            ObjectNode row = Json.MAPPER.readValue(input.readNBytes(length), ObjectNode.class);
+            ObjectNode row = Json.parseRow(input.readNBytes(length));
             offset += Integer.BYTES + (long) length;
             if (filter.test(row)) {
                 rows.add(row);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ class RowFileTest {
 
     private RowFile createFile() throws IOException {
         RowFile rows = new RowFile(directory);
-        IntStream.range(0, 3).forEach(index -> rows.append(Json.createObject().put("index", index)));
+        IntStream.range(0, 3).forEach(index -> rows.append(Json.MAPPER.writeValueAsBytes(Map.of("index", index))));
         rows.finish();
         return rows;
     }

@@ -1,0 +1,46 @@
+package dev.untaint.core.trace;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/**
+ * What one log group's part of a report reads, and the threads and the memory that it may use.
+ *
+ * @param earlierClosures the committed repairs before {@code closure}, in epoch order
+ */
+public record ClosureScan(
+        History history,
+        Topology topology,
+        Closure closure,
+        List<Closure> earlierClosures,
+        ScanTasks tasks,
+        ReportMemory memory) {
+    interface StepVisitor {
+        void visit(long offset, ShardInfo shard, RecordView step);
+    }
+
+    /** Visits the steps in which {@code members} write, send or emit. Any thread may call. */
+    void visitWritingSteps(MemberBatch members, StepVisitor visitor) {
+        HistoryReader reader = history.createReader();
+        LongArrayList offsets = new LongArrayList();
+        LongArrayList foundIds = new LongArrayList();
+        long fromOffset = history.findFirstOffset(Ids.getTimeMillis(members.ids()[0]));
+        reader.findRequestWrites(members.ids(), fromOffset, closure.endOffset(), offsets, foundIds);
+        for (int index = 0; index < offsets.size(); index++) {
+            reader.prefetchFrom(offsets, index);
+            RecordView step = reader.read(offsets.getLong(index));
+            // The index also has the step that sent a child request.
+            if (step != null && step.getRequestId() == foundIds.getLong(index)) {
+                visitor.visit(offsets.getLong(index), topology.getShard(reader.getShardId()), step);
+            }
+        }
+    }
+}
