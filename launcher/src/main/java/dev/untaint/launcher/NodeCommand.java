@@ -19,16 +19,6 @@ final class NodeCommand {
 
     private static final List<String> COMMON_OPTIONS = readCommonOptions();
 
-    /**
-     * With the trap limits, the compiler keeps branches that were never taken. Otherwise the first repair makes every
-     * shard compile its hot code again, at the same moment: see journal/hold.md.
-     */
-    private static final List<String> SERVICE_OPTIONS = List.of(
-            "-Xms32m",
-            "-Djdk.virtualThreadScheduler.parallelism=2",
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0");
-
     private NodeCommand() {}
 
     static List<String> build(ClusterSpec spec, Path clusterFile, NodeConfig node) {
@@ -41,11 +31,9 @@ final class NodeCommand {
         if (optionsFile != null) {
             command.add("@" + optionsFile);
         }
-        command.addAll(
-                node instanceof LogNodeConfig
-                        ? getRoleOptions(
-                                "-XX:+UseG1GC", List.of("-Xms64m", "-XX:MaxGCPauseMillis=20"), spec.logJvmOptions())
-                        : getRoleOptions("-XX:+UseSerialGC", SERVICE_OPTIONS, spec.serviceJvmOptions()));
+        List<String> overrides = node instanceof LogNodeConfig ? spec.logJvmOptions() : spec.serviceJvmOptions();
+        command.addAll(RoleOptions.getDefaults(node, overrides));
+        command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
         command.addAll(getArguments(clusterFile, node));
         return command;
@@ -65,15 +53,5 @@ final class NodeCommand {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static List<String> getRoleOptions(String defaultCollector, List<String> defaults, List<String> overrides) {
-        List<String> options = new ArrayList<>(defaults);
-        // The JVM refuses two collectors, instead of taking the last.
-        if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.add(defaultCollector);
-        }
-        options.addAll(overrides);
-        return options;
     }
 }

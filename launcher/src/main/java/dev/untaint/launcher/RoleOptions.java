@@ -1,0 +1,53 @@
+package dev.untaint.launcher;
+
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The default JVM options of a shard and of a log node. */
+public final class RoleOptions {
+    private static final Pattern COLLECTOR_OPTION =
+            Pattern.compile("-XX:[+-]Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC\\b");
+
+    private static final List<String> LOG_OPTIONS = List.of("-Xms64m", "-XX:MaxGCPauseMillis=20");
+
+    /**
+     * With the trap limits, the compiler keeps branches that were never taken. Otherwise the first repair makes every
+     * shard compile its hot code again, at the same moment: see journal/hold.md.
+     */
+    private static final List<String> SERVICE_OPTIONS = List.of(
+            "-Xms32m",
+            "-Djdk.virtualThreadScheduler.parallelism=2",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0");
+
+    private RoleOptions() {}
+
+    /** Returns the options for {@code node} that precede {@code overrides} on its command line. */
+    public static List<String> getDefaults(NodeConfig node, List<String> overrides) {
+        boolean isLogNode = node instanceof LogNodeConfig;
+        List<String> options = new ArrayList<>(isLogNode ? LOG_OPTIONS : SERVICE_OPTIONS);
+        // The JVM refuses two collectors, instead of taking the last.
+        if (overrides.stream().map(RoleOptions::expandOptionFile).noneMatch(COLLECTOR_OPTION.asPredicate())) {
+            options.add(isLogNode ? "-XX:+UseG1GC" : "-XX:+UseSerialGC");
+        }
+        return options;
+    }
+
+    /** Returns the content of the file of options that {@code option} names, without comments, or else the option. */
+    private static String expandOptionFile(String option) {
+        String path = option.replaceFirst("^(@|-XX:VMOptionsFile=)", "");
+        try {
+            return path.equals(option)
+                    ? option
+                    : Files.readString(Path.of(path)).replaceAll("#.*", "");
+        } catch (IOException _) {
+            return option; // The JVM reports the file that it cannot read.
+        }
+    }
+}
