@@ -1,23 +1,14 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.api.HandlerDefinition;
-import dev.untaint.api.HandlerFailedException;
-import dev.untaint.api.Service;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.Phase;
+import dev.untaint.benchmarks.workload.SerialInterpreter;
 import dev.untaint.benchmarks.workload.UserRequest;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.record.Value;
-import dev.untaint.examples.tamberlo.Gateway;
-import dev.untaint.examples.tamberlo.Tamberlo;
-import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,25 +23,17 @@ import java.util.function.LongFunction;
  */
 final class TamberloHistory {
     private static final int REQUESTS_PER_APPEND = 64;
-    private static final int COMMANDS_PER_MILLI = 9;
-    private static final int IDS_PER_COMMAND = 4;
 
     private final Workload workload;
     private final Topology topology;
     private final StepBuffer steps;
-    private final Map<String, Service> services = new HashMap<>();
-    private final Map<String, Map<String, Value>> fieldsByKey = new HashMap<>();
-    private final ArrayDeque<Runnable> childRequests = new ArrayDeque<>();
-    private long idCount;
+    private final SerialInterpreter interpreter;
 
     TamberloHistory(Profile profile, Topology topology, StepBuffer steps) {
         this.workload = new Workload(profile);
         this.topology = topology;
         this.steps = steps;
-        new Tamberlo()
-                .services(Map.of(
-                        "service_count", Integer.toString(profile.cluster().services())))
-                .forEach(service -> services.put(service.name(), service));
+        interpreter = new SerialInterpreter(profile.cluster().services());
     }
 
     /** Returns the packaged profile {@code name}, with its population and attack, scaled to {@code commandCount}. */
@@ -81,53 +64,25 @@ final class TamberloHistory {
         for (Phase phase : List.of(Phase.SETUP, Phase.HISTORY)) {
             LongFunction<UserRequest> source = workload.createSource(phase);
             for (long index = 0; index < workload.countRequests(phase); index++) {
-                UserRequest request = source.apply(index);
-                runRequest(
-                        new RequestInfo(createId(), Ids.NONE, request.user(), TraceId.NONE),
-                        Gateway.NAME,
-                        request.kind().getHandlerName(),
-                        request.user(),
-                        request.body());
-                while (!childRequests.isEmpty()) {
-                    childRequests.removeFirst().run();
-                }
+                runWithChildren(source.apply(index));
                 if (index % REQUESTS_PER_APPEND == 0) {
-                    steps.flush(Ids.getTimeMillis(createId()));
+                    steps.flush(Ids.getTimeMillis(interpreter.createId()));
                 }
             }
         }
-        steps.flush(Ids.getTimeMillis(createId()));
+        steps.flush(Ids.getTimeMillis(interpreter.createId()));
     }
 
-    long createId() {
-        int idsPerMilli = COMMANDS_PER_MILLI * IDS_PER_COMMAND;
-        long index = idCount++;
-        return Ids.create(Ids.START_MILLIS + 1_000 + index / idsPerMilli, 0, false, (int) (index % idsPerMilli));
-    }
-
-    void addChildRequest(RequestInfo request, String service, String handler, String key, Object input) {
-        childRequests.add(() -> runRequest(request, service, handler, key, input));
-    }
-
-    Map<String, Value> getFields(String service, String key) {
-        return fieldsByKey.computeIfAbsent(service + "/" + key, _ -> new Object2ObjectArrayMap<>());
-    }
-
-    void addStep(String service, StreamRecord.Step step) {
-        steps.add(
-                Objects.requireNonNull(topology.findOwner(service, step.key())).id(), step);
-    }
-
-    HandlerDefinition<?, ?> getHandler(String service, String name) {
-        return Objects.requireNonNull(
-                Objects.requireNonNull(services.get(service)).handlers().get(name));
-    }
-
-    private void runRequest(RequestInfo request, String service, String handler, String key, Object input) {
-        try {
-            new RecordingContext(this, request, "", getHandler(service, handler), key).runHandler(input);
-        } catch (HandlerFailedException _) {
-            // A listing is sold out. As in a cluster, the steps so far stay in the history.
+    private void runWithChildren(UserRequest request) {
+        ArrayDeque<SerialInterpreter.Call> rootCalls = new ArrayDeque<>(List.of(interpreter.createRootCall(request)));
+        while (!rootCalls.isEmpty()) {
+            SerialInterpreter.Trace trace = interpreter.run(rootCalls.removeFirst());
+            for (SerialInterpreter.ServiceStep recorded : trace.steps) {
+                ShardInfo owner =
+                        topology.findOwner(recorded.service(), recorded.step().key());
+                steps.add(Objects.requireNonNull(owner).id(), recorded.step());
+            }
+            rootCalls.addAll(trace.children);
         }
     }
 }

@@ -10,16 +10,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs parallel calls one after another, for contexts that run handlers without a cluster. Not thread-safe. */
-public final class SequentialCalls implements ParallelCalls {
+final class SequentialCalls implements ParallelCalls {
     /** Runs one call to its end. */
-    public interface Invoker {
+    interface Invoker {
         <O> O callHandler(HandlerRef<?, O> handler, String key, @Nullable Object input);
     }
 
     private final Invoker invoker;
     private final List<Runnable> pendingCalls = new ArrayList<>();
 
-    public SequentialCalls(Invoker invoker) {
+    SequentialCalls(Invoker invoker) {
         this.invoker = invoker;
     }
 

@@ -32,7 +32,7 @@ final class IncidentModel {
                     .forEach(request -> {
                         boolean isForged = request.user().equals(Workload.ATTACKER);
                         forgedCount += isForged ? 1 : 0;
-                        runCommand(Call.of(request), isForged);
+                        runCommand(actual.createRootCall(request), isForged);
                     });
         }
     }
@@ -45,12 +45,12 @@ final class IncidentModel {
             Trace cleanTrace = clean.run(call);
             isMember = !cleanTrace.observations.equals(trace.observations);
             if (isMember) {
-                cleanTrace.rollBack();
+                clean.rollBack(cleanTrace);
             }
         }
         if (isMember) {
             memberCount++;
-            memberStepCount += trace.stepCount;
+            memberStepCount += trace.countSteps();
             memberCountsByHandler.merge(call.handler(), 1, Integer::sum);
         }
         for (Call child : trace.children) {

@@ -8,7 +8,6 @@ import dev.untaint.benchmarks.figures.TrafficShape;
 import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.profile.ProfileReader;
-import dev.untaint.benchmarks.workload.SerialInterpreter.Call;
 import dev.untaint.benchmarks.workload.SerialInterpreter.Trace;
 import dev.untaint.examples.tamberlo.Requests;
 import java.util.HashSet;
@@ -38,10 +37,11 @@ class WorkloadTest {
                 .toList();
 
         for (UserRequest request : requests) {
-            Trace trace = interpreter.run(Call.of(request));
+            Trace trace = interpreter.run(interpreter.createRootCall(request));
+            assertThat(trace.hasFailed).as("%s", request).isFalse();
             assertThat(trace.calls).as("%s", request).hasSize(request.countCalls());
             assertThat(trace.depth).as("%s", request).isEqualTo(request.getDepth());
-            assertThat(trace.stepCount).isGreaterThanOrEqualTo(request.countCalls());
+            assertThat(trace.countSteps()).isGreaterThanOrEqualTo(request.countCalls());
             trace.children.forEach(child -> assertThat(interpreter.run(child).calls)
                     .hasSize(request.kind().getChildCallCount()));
             trace.calls.forEach(call -> calledServices.add(call.service()));

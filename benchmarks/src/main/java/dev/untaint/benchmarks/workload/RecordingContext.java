@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.micro;
+package dev.untaint.benchmarks.workload;
 
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
@@ -11,8 +11,10 @@ import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
-import dev.untaint.benchmarks.workload.SequentialCalls;
+import dev.untaint.benchmarks.workload.SerialInterpreter.Call;
+import dev.untaint.benchmarks.workload.SerialInterpreter.Trace;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
@@ -27,43 +29,45 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one call of a {@link TamberloHistory} on the calling thread, and records its steps. It supports what Tamberlo
- * uses: integers and strings, without delays, HTTP calls or randomness.
+ * Runs one call of a {@link SerialInterpreter} on the calling thread, and records its steps. It supports what
+ * Tamberlo uses: integers and strings, without delays, HTTP calls or randomness.
  */
 final class RecordingContext implements CommandContext {
-    private final TamberloHistory history;
+    private final SerialInterpreter interpreter;
+    private final Trace trace;
+    private final Call call;
     private final RequestInfo request;
     private final String callPath;
-    private final HandlerDefinition<?, ?> handler;
-    private final String key;
+    private final int depth;
+    private final Service service;
     private final Map<String, Value> fields;
     private final List<Op> ops = new ArrayList<>();
     private byte @Nullable [] rootInput;
     private int callCount;
 
-    RecordingContext(
-            TamberloHistory history,
-            RequestInfo request,
-            String callPath,
-            HandlerDefinition<?, ?> handler,
-            String key) {
-        this.history = history;
-        this.request = request;
+    RecordingContext(SerialInterpreter interpreter, Trace trace, Call call, String callPath, int depth) {
+        this.interpreter = interpreter;
+        this.trace = trace;
+        this.call = call;
         this.callPath = callPath;
-        this.handler = handler;
-        this.key = key;
-        fields = history.getFields(handler.ref().service(), key);
+        this.depth = depth;
+        request = call.request();
+        service = interpreter.getService(call.service());
+        fields = interpreter.getFields(call.service(), call.key());
     }
 
-    @Nullable Object runHandler(@Nullable Object input) {
-        rootInput = callPath.isEmpty() ? JsonCodec.encode(input) : null;
+    @Nullable Object runHandler() {
+        trace.calls.add(call);
+        trace.depth = Math.max(trace.depth, depth);
+        rootInput = callPath.isEmpty() ? JsonCodec.encode(call.input()) : null;
         try {
-            return invoke(handler, input);
+            return invoke(Objects.requireNonNull(service.handlers().get(call.handler())), call.input());
         } finally {
             endStep(callPath.isEmpty() ? Outcome.OK : null);
         }
@@ -71,7 +75,7 @@ final class RecordingContext implements CommandContext {
 
     @Override
     public String key() {
-        return key;
+        return call.key();
     }
 
     @Override
@@ -92,6 +96,7 @@ final class RecordingContext implements CommandContext {
     @Override
     public <T> @Nullable T get(Field<T> field) {
         ops.add(new Op.Get(field.name(), 1));
+        trace.observations.add(getValue(field));
         return decode(field.type(), getValue(field));
     }
 
@@ -99,6 +104,7 @@ final class RecordingContext implements CommandContext {
     public FieldValues getAll() {
         ops.add(new Op.GetAll());
         Map<String, Value> snapshot = new TreeMap<>(fields);
+        trace.observations.add(snapshot);
         return new FieldValues() {
             @Override
             public List<String> names() {
@@ -116,6 +122,7 @@ final class RecordingContext implements CommandContext {
     public boolean atLeast(Field<Long> field, long threshold) {
         boolean result = getValue(field).isAtLeast(threshold);
         ops.add(new Op.AtLeast(field.name(), threshold, result));
+        trace.observations.add(result);
         return result;
     }
 
@@ -142,15 +149,16 @@ final class RecordingContext implements CommandContext {
 
     @Override
     public <I> String send(CommandRef<I, ?> target, String targetKey, I input, Duration delay) {
-        RequestInfo child = new RequestInfo(history.createId(), request.id(), request.principal(), TraceId.NONE);
+        RequestInfo child = new RequestInfo(interpreter.createId(), request.id(), request.principal(), TraceId.NONE);
         ops.add(new Op.Send(child.id(), target.service(), targetKey, target.name(), JsonCodec.encode(input), 0));
-        history.addChildRequest(child, target.service(), target.name(), targetKey, input);
+        trace.children.add(new Call(child, target.service(), target.name(), targetKey, input));
         return Ids.formatRequestId(child.id());
     }
 
     @Override
     public <P> String emit(EffectType<P> type, P payload, Duration delay) {
-        long effectId = history.createId();
+        Objects.requireNonNull(service.effects().get(type.name()), "the service does not declare the effect type");
+        long effectId = interpreter.createId();
         ops.add(new Op.Emit(effectId, type.name(), JsonCodec.encode(payload), 0));
         return Ids.formatEffectId(effectId);
     }
@@ -203,9 +211,8 @@ final class RecordingContext implements CommandContext {
     private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
         endStep(null);
         String path = (callPath.isEmpty() ? "" : callPath + ".") + callCount++;
-        var callee = new RecordingContext(
-                history, request, path, history.getHandler(target.service(), target.name()), targetKey);
-        return target.outputType().cast(callee.runHandler(input));
+        Call callee = new Call(request, target.service(), target.name(), targetKey, input);
+        return target.outputType().cast(new RecordingContext(interpreter, trace, callee, path, depth + 1).runHandler());
     }
 
     private void endStep(@Nullable Outcome outcome) {
@@ -214,19 +221,18 @@ final class RecordingContext implements CommandContext {
         }
         long timeMillis = Ids.getTimeMillis(request.id());
         long dueMillis = rootInput != null && request.parentId() != Ids.NONE ? timeMillis : 0;
-        history.addStep(
-                handler.ref().service(),
-                new StreamRecord.Step(
-                        request,
-                        callPath,
-                        key,
-                        handler.ref().name(),
-                        timeMillis,
-                        0,
-                        ops,
-                        rootInput,
-                        dueMillis,
-                        outcome));
+        var step = new StreamRecord.Step(
+                request,
+                callPath,
+                call.key(),
+                call.handler(),
+                timeMillis,
+                0,
+                List.copyOf(ops),
+                rootInput,
+                dueMillis,
+                outcome);
+        trace.steps.add(new SerialInterpreter.ServiceStep(call.service(), step));
         ops.clear();
         rootInput = null;
     }
@@ -237,7 +243,7 @@ final class RecordingContext implements CommandContext {
 
     private void write(Op.Write op) {
         ops.add(op);
-        fields.put(op.field(), op.after());
+        SerialInterpreter.setField(fields, op.field(), op.after());
     }
 
     private static Value encode(Object object) {
