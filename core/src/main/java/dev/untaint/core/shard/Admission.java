@@ -96,8 +96,8 @@ final class Admission {
         if (key.reservation == null) {
             session.cache.updateSize(key);
         }
-        while (!key.locked && !key.lockWaiters.isEmpty()) {
-            retryStep(key.lockWaiters.removeFirst());
+        while (!key.locked && key.hasLockWaiters()) {
+            retryStep(key.getLockWaiters().removeFirst());
         }
     }
 
@@ -160,7 +160,7 @@ final class Admission {
             call.state = Call.State.WAITING;
             session.confirmations.awaitOtherCalls(call, () -> requestStep(call));
         } else if (key.locked) {
-            key.lockWaiters.add(call);
+            key.getLockWaiters().add(call);
         } else if (key.reservation != null && key.reservation.excludesCall(call)) {
             key.reservation.addWaiter(call);
         } else if (!session.repair.compensate(key)

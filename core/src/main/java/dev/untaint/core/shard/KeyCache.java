@@ -96,7 +96,7 @@ final class KeyCache {
                 keys.put(eldest.key, eldest);
             } else if (eldest.locked
                     || eldest.reservation != null
-                    || !eldest.lockWaiters.isEmpty()
+                    || eldest.hasLockWaiters()
                     || !eldest.isStored(appliedPosition)) {
                 keys.put(eldest.key, eldest);
                 skippedCount++;

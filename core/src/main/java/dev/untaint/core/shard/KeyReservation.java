@@ -51,7 +51,9 @@ final class KeyReservation {
     void onStepEnded(ActiveStep endedStep) {
         if (belongsTo(endedStep)) {
             step.key.reservation = null;
-            waiters.reversed().forEach(step.key.lockWaiters::addFirst);
+            for (Call waiter : waiters.reversed()) {
+ step.key.getLockWaiters().addFirst(waiter);
+}
             return;
         }
         step.key.locked = false;

@@ -6,8 +6,6 @@ import dev.untaint.core.store.StoreLayout;
 import dev.untaint.core.store.StoredField;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -23,21 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class KeyState {
     private static final int PRELOAD_FIELDS = 64;
     private static final int PRELOAD_BYTES = 16 << 10;
-    private static final int KEY_OVERHEAD_BYTES = 300;
-    private static final int FIELD_OVERHEAD_BYTES = 130;
+    private static final int KEY_OVERHEAD_BYTES = 220;
     private static final int UNKNOWN_COUNT = -1;
 
-    /** {@code position} is that of the last write, which may have been a delete. */
-    private record CachedField(long position, Value value) {
-        static final CachedField ABSENT = new CachedField(0, Value.ABSENT);
-
-        boolean isPresent() {
-            return !(value instanceof Value.Absent);
-        }
-    }
+    /** Recently loaded field names by hash, which keys share. A race between threads only loses an entry. */
+    private static final @Nullable String[] LOADED_NAMES = new String[256];
 
     final String key;
-    final ArrayDeque<Call> lockWaiters = new ArrayDeque<>(0);
     boolean locked;
     /** The key has been used since the cache loaded it, or last considered it for eviction. */
     boolean referenced;
@@ -51,7 +41,11 @@ final class KeyState {
     long accountedBytes;
 
     private final Store store;
-    private final Map<String, CachedField> fields = new HashMap<>(4);
+    private final CachedFields fields = new CachedFields();
+
+    /** Null until a call has waited, which for most keys is never. */
+    private @Nullable ArrayDeque<Call> lockWaiters;
+
     private long lastChangePosition;
     private long bytes;
     private long trimmedBytes;
@@ -73,18 +67,30 @@ final class KeyState {
         return bytes;
     }
 
+    boolean hasLockWaiters() {
+        return lockWaiters != null && !lockWaiters.isEmpty();
+    }
+
+    ArrayDeque<Call> getLockWaiters() {
+        if (lockWaiters == null) {
+            lockWaiters = new ArrayDeque<>(1);
+        }
+        return lockWaiters;
+    }
+
     /** Returns whether the store, at {@code appliedPosition}, has every change. */
     boolean isStored(long appliedPosition) {
         return lastChangePosition <= appliedPosition;
     }
 
     Value getValue(String field) {
-        return getField(field).value();
+        CachedField cached = findField(field);
+        return cached == null ? Value.ABSENT : cached.getValue();
     }
 
     long getVersion(String field) {
-        CachedField cached = getField(field);
-        return cached.isPresent() ? cached.position() : 0;
+        CachedField cached = findField(field);
+        return cached != null && cached.isPresent() ? cached.getPosition() : 0;
     }
 
     /** Throws {@link StepException} if the fields exceed {@link Limits#MAX_SCAN_BYTES}. */
@@ -94,10 +100,11 @@ final class KeyState {
         }
         NavigableMap<String, Value> result = new TreeMap<>();
         long resultBytes = 0;
-        for (Map.Entry<String, CachedField> entry : fields.entrySet()) {
-            if (entry.getValue().isPresent()) {
-                result.put(entry.getKey(), entry.getValue().value());
-                resultBytes += getValueBytes(entry.getValue().value());
+        for (CachedField cached = fields.getFirst(); cached != null; cached = cached.next) {
+            if (cached.isPresent()) {
+                Value value = cached.getValue();
+                result.put(cached.name, value);
+                resultBytes += getValueBytes(value);
             }
         }
         Limits.check("get_all", resultBytes, "max_scan_bytes", Limits.MAX_SCAN_BYTES);
@@ -109,9 +116,10 @@ final class KeyState {
 
     int countFields() {
         if (presentCount == UNKNOWN_COUNT) {
-            int[] count = {
-                (int) fields.values().stream().filter(CachedField::isPresent).count()
-            };
+            int[] count = {0};
+            for (CachedField cached = fields.getFirst(); cached != null; cached = cached.next) {
+                count[0] += cached.isPresent() ? 1 : 0;
+            }
             if (!complete) {
                 scanUncachedFields((_, _) -> ++count[0] > 0);
             }
@@ -122,16 +130,16 @@ final class KeyState {
 
     /** Returns whether reading {@code field} needs no access to the store. */
     boolean hasField(String field) {
-        return complete || fields.containsKey(field);
+        return complete || fields.find(field) != null;
     }
 
     /** The field must have been read or loaded under the same lock. */
     void write(String field, Value value, long position) {
-        CachedField after = new CachedField(position, value);
-        CachedField before = putField(field, after);
+        CachedField cached = getOrAddField(field);
         if (presentCount != UNKNOWN_COUNT) {
-            presentCount += (after.isPresent() ? 1 : 0) - (before != null && before.isPresent() ? 1 : 0);
+            presentCount += (value instanceof Value.Absent ? 0 : 1) - (cached.isPresent() ? 1 : 0);
         }
+        setValue(cached, value, position);
         lastChangePosition = position;
     }
 
@@ -140,17 +148,18 @@ final class KeyState {
         if (bytes < 2 * trimmedBytes) {
             return;
         }
-        fields.entrySet().removeIf(entry -> {
-            boolean stored = entry.getValue().position() <= appliedPosition;
-            bytes -= stored ? getFieldBytes(entry.getKey(), entry.getValue()) : 0;
+        fields.removeIf(cached -> {
+            boolean stored = cached.getPosition() <= appliedPosition;
+            bytes -= stored ? cached.getBytes() : 0;
             return stored;
         });
         complete = false;
         trimmedBytes = bytes;
     }
 
-    private CachedField getField(String field) {
-        CachedField cached = fields.get(field);
+    /** Returns null only for an absent field. */
+    private @Nullable CachedField findField(String field) {
+        CachedField cached = fields.find(field);
         if (cached != null) {
             return cached;
         }
@@ -161,14 +170,14 @@ final class KeyState {
         if (!hasField(field)) {
             addStoredField(field, StoreLayout.readField(store, key, field));
         }
-        return fields.getOrDefault(field, CachedField.ABSENT);
+        return fields.find(field);
     }
 
     private void loadFields(int maxCount, long maxValueBytes) {
         long[] remaining = {maxCount, maxValueBytes};
         scanUncachedFields((field, encoded) -> {
             StoredField stored = StoredField.CODEC.decode(encoded);
-            addStoredField(field, stored);
+            addStoredField(internName(field), stored);
             remaining[1] -= getValueBytes(stored.value());
             return --remaining[0] >= 0 && remaining[1] >= 0;
         });
@@ -179,22 +188,38 @@ final class KeyState {
         byte[] prefix = StoreLayout.createKeyPrefix(key);
         store.scan(prefix, (entryKey, encoded) -> {
             String field = new String(entryKey, prefix.length, entryKey.length - prefix.length, StandardCharsets.UTF_8);
-            return fields.containsKey(field) || visitor.test(field, encoded);
+            return fields.find(field) != null || visitor.test(field, encoded);
         });
     }
 
     /** Caches what the store has for a field that is not cached. */
     void addStoredField(String field, StoredField stored) {
-        putField(field, new CachedField(stored.version(), stored.value()));
+        setValue(getOrAddField(field), stored.value(), stored.version());
     }
 
-    private @Nullable CachedField putField(String field, CachedField cached) {
-        CachedField previous = fields.put(field, cached);
-        bytes += getFieldBytes(field, cached) - (previous == null ? 0 : getFieldBytes(field, previous));
-        return previous;
+    private CachedField getOrAddField(String field) {
+        CachedField cached = fields.find(field);
+        if (cached == null) {
+            cached = new CachedField(field);
+            fields.add(cached);
+            bytes += cached.getBytes();
+        }
+        return cached;
     }
 
-    private static long getFieldBytes(String field, CachedField cached) {
-        return FIELD_OVERHEAD_BYTES + (long) field.length() + getValueBytes(cached.value());
+    private void setValue(CachedField cached, Value value, long position) {
+        bytes -= cached.getBytes();
+        cached.setValue(value, position);
+        bytes += cached.getBytes();
+    }
+
+    private static String internName(String name) {
+        int index = name.hashCode() & (LOADED_NAMES.length - 1);
+        String loaded = LOADED_NAMES[index];
+        if (loaded != null && loaded.equals(name)) {
+            return loaded;
+        }
+        LOADED_NAMES[index] = name;
+        return name;
     }
 }
