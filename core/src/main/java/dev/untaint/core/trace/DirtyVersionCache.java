@@ -1,13 +1,14 @@
 package dev.untaint.core.trace;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link DirtyVersions} of the fields and keys that queries read. Those that were least recently read are dropped
+ * The {@link DirtyVersions} of the fields and keys that queries read. Those that were not read recently are dropped
  * once the cache exceeds a share of the free memory, and are folded again if needed. Thread-safe.
  */
 final class DirtyVersionCache {
@@ -19,7 +20,10 @@ final class DirtyVersionCache {
 
     private final TraceContext context;
     private final ReportMemory memory;
-    private final LinkedHashMap<CacheKey, Entry> entries = new LinkedHashMap<>();
+    private final Map<CacheKey, Entry> entries = new ConcurrentHashMap<>();
+    /** The loaded entries, in the order of the second-chance algorithm, under which a hit takes no lock. */
+    private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
+
     private long cachedBytes;
     private long maxEntryBytes;
 
@@ -37,9 +41,14 @@ final class DirtyVersionCache {
         return getEntry(new CacheKey(table, ~keyRow, false)).getOrLoad(replay);
     }
 
-    private synchronized Entry getEntry(CacheKey key) {
-        Entry entry = entries.computeIfAbsent(key, Entry::new);
-        entries.putLast(key, entry);
+    private Entry getEntry(CacheKey key) {
+        Entry entry = entries.get(key);
+        if (entry == null) {
+            return entries.computeIfAbsent(key, Entry::new);
+        }
+        if (!entry.isReferenced) {
+            entry.isReferenced = true;
+        }
         return entry;
     }
 
@@ -49,31 +58,38 @@ final class DirtyVersionCache {
         // Room for the largest entry in addition, or a hot counter would be folded again after each other field.
         maxEntryBytes = Math.max(maxEntryBytes, loaded.allocation.getReservedBytes());
         long maxBytes = (cachedBytes - maxEntryBytes + memory.getFreeBytes()) / MEMORY_DIVISOR;
-        Iterator<Entry> oldest = entries.values().iterator();
-        while (cachedBytes - maxEntryBytes > maxBytes && oldest.hasNext()) {
-            Entry entry = oldest.next();
-            if (entry.isEvictable) {
-                oldest.remove();
+        int remainingChances = evictionQueue.size();
+        while (cachedBytes - maxEntryBytes > maxBytes && !evictionQueue.isEmpty()) {
+            Entry entry = evictionQueue.removeFirst();
+            if (entry.isReferenced && remainingChances-- > 0) {
+                entry.isReferenced = false;
+                evictionQueue.addLast(entry);
+            } else {
+                entries.remove(entry.key);
                 cachedBytes -= entry.allocation.getReservedBytes();
                 entry.allocation.close();
             }
         }
-        loaded.isEvictable = true;
+        evictionQueue.addLast(loaded);
     }
 
     private final class Entry {
         final ReportMemory.Allocation allocation = memory.createAllocation();
-        /** Guarded by the cache's lock. */
-        boolean isEvictable;
+        volatile boolean isReferenced;
 
         private final CacheKey key;
-        private @Nullable DirtyVersions versions;
+        private volatile @Nullable DirtyVersions versions;
 
         Entry(CacheKey key) {
             this.key = key;
         }
 
-        synchronized DirtyVersions getOrLoad(FieldReplay replay) {
+        DirtyVersions getOrLoad(FieldReplay replay) {
+            DirtyVersions result = versions;
+            return result != null ? result : loadOnce(replay);
+        }
+
+        private synchronized DirtyVersions loadOnce(FieldReplay replay) {
             DirtyVersions result = versions;
             if (result == null) {
                 result = key.row < 0 ? loadKey(~key.row, replay) : loadField(key.row, replay, 0);

@@ -42,7 +42,7 @@ public final class ExposedQueries {
     }
 
     /**
-     * Visits the exposed reads of a committed or planned closure. A query may have several, also in other groups.
+     * Visits at least one read of each exposed query of a committed or planned closure. Other groups may do so too.
      *
      * @param visitor is called on several threads at once
      * @return false if the result may be incomplete, because shards dropped reads or a part of the history has expired
@@ -72,15 +72,19 @@ public final class ExposedQueries {
 
     private void checkBatches(List<ShardBatch> batches) {
         try (FieldReplay replay = new FieldReplay(fields.context, scan.memory())) {
-            visitor.accept(action -> batches.forEach(batch -> checkBatch(batch, replay, action)));
+            visitor.accept(action -> {
+                RequestSet reportedIds = new RequestSet();
+                batches.forEach(batch -> checkBatch(batch, replay, reportedIds, action));
+            });
         }
     }
 
-    private void checkBatch(ShardBatch batch, FieldReplay replay, Consumer<QueryRead> action) {
+    private void checkBatch(ShardBatch batch, FieldReplay replay, RequestSet reportedIds, Consumer<QueryRead> action) {
         for (QueryRead read : decodeReads(batch.batch)) {
             if (read.epoch() >= scan.closure().epoch()) {
                 addRepairedRead(batch.shardId, Ids.getTimeMillis(read.requestId()));
-            } else if (isExposed(batch.shardId, read, replay)) {
+            } else if (!reportedIds.contains(read.requestId()) && isExposed(batch.shardId, read, replay)) {
+                reportedIds.add(read.requestId());
                 action.accept(read);
             }
         }

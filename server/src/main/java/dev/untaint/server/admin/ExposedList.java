@@ -5,7 +5,7 @@ import dev.untaint.core.trace.ReportMemory;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The exposed queries of all log groups, each once. The groups report each exposed read of a query. */
+/** The exposed queries of all log groups, each once. The groups may report a query several times. */
 final class ExposedList {
     private final GroupCalls groups;
     private final long repairId;

@@ -1,13 +1,14 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RequestRows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Collects rows into one {@link RowBlock} per category. One thread uses it at a time. */
@@ -15,10 +16,17 @@ final class RowBlockWriter {
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
     private static final class Buffer {
-        final ByteWriter lines = new ByteWriter();
+        final ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        final JsonGenerator json = Json.MAPPER.createGenerator(lines);
         final LongArrayList requestIds = new LongArrayList();
         final LongArrayList causes = new LongArrayList();
         int rowCount;
+
+        RowBlock createBlock(RowBlock.Category category) {
+            json.close();
+            byte[] compressedLines = RowBlock.compress(lines.toByteArray());
+            return new RowBlock(category, rowCount, compressedLines, requestIds.toLongArray(), causes.toLongArray());
+        }
     }
 
     private final Consumer<RowBlock> sink;
@@ -54,12 +62,7 @@ final class RowBlockWriter {
     }
 
     void flush() {
-        buffers.forEach((category, buffer) -> sink.accept(new RowBlock(
-                category,
-                buffer.rowCount,
-                RowBlock.compress(buffer.lines.toByteArray()),
-                buffer.requestIds.toLongArray(),
-                buffer.causes.toLongArray())));
+        buffers.forEach((category, buffer) -> sink.accept(buffer.createBlock(category)));
         buffers.clear();
         byteCount = 0;
     }
@@ -72,10 +75,10 @@ final class RowBlockWriter {
     }
 
     private void appendLine(Buffer buffer, ObjectNode row) {
-        byte[] line = Json.MAPPER.writeValueAsBytes(row);
-        buffer.lines.writeRaw(line, 0, line.length);
-        buffer.lines.writeByte('\n');
+        int previousSize = buffer.lines.size();
+        Json.writeLine(buffer.json, row);
+        buffer.json.flush();
         buffer.rowCount++;
-        byteCount += line.length;
+        byteCount += buffer.lines.size() - previousSize;
     }
 }
