@@ -4,9 +4,7 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
-import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
-import dev.untaint.launcher.Ports;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -28,29 +26,14 @@ public final class ChainBenchmark {
             throw new IllegalArgumentException("expected DIRECTORY LINK_COUNT");
         }
         int linkCount = Integer.parseInt(arguments[1]);
-        ClusterSpec.Builder spec = ClusterSpec.builder("script")
-                .applicationSettings(Map.of("service_count", "2"))
-                .service("s0", 1)
-                .service("s1", 1)
-                .logGroupCount(2);
-        LocalCluster cluster = LocalCluster.create(
-                Path.of(arguments[0]),
-                spec.basePort(Ports.findFreeRange(spec.build())).build());
+        LocalCluster cluster = ScriptOps.createCluster(Path.of(arguments[0]), 2);
         try (ServiceClient services = new ServiceClient(cluster.getClusterFile());
                 AdminClient admin = new AdminClient(cluster.getClusterFile())) {
             cluster.up();
-            runCommand(services, "attacker", 0, List.of(createSet()));
+            runCommand(services, "attacker", 0, List.of(ScriptOps.createSet("f", 1)));
             for (int link = 1; link <= linkCount; link++) {
-                var call = Map.of(
-                        "op",
-                        "call",
-                        "service",
-                        getService(link - 1),
-                        "key",
-                        "k" + (link - 1),
-                        "ops",
-                        List.of(Map.of("op", "get", "field", "f")));
-                runCommand(services, "user", link, List.of(call, createSet()));
+                var call = ScriptOps.createCall(getService(link - 1), "k" + (link - 1), ScriptOps.createGet("f"));
+                runCommand(services, "user", link, List.of(call, ScriptOps.createSet("f", 1)));
             }
             long startNanos = System.nanoTime();
             RepairStatus status =
@@ -66,10 +49,6 @@ public final class ChainBenchmark {
         } finally {
             cluster.down();
         }
-    }
-
-    private static Map<String, Object> createSet() {
-        return Map.of("op", "set", "field", "f", "value", 1);
     }
 
     private static String getService(int link) {
