@@ -48,8 +48,7 @@ final class IndexSection {
             return false;
         }
         long mask = SectionHeader.getFilterMask(key);
-        return header.filterWords() == 0
-                || (file.getLong(header.position() + header.getFilterWord(key) * Long.BYTES) & mask) == mask;
+        return header.filterWords() == 0 || (file.getLong(getFilterPosition(key)) & mask) == mask;
     }
 
     /**
@@ -77,17 +76,48 @@ final class IndexSection {
         int[] blocks = lookup.blocks;
         for (int start = minIndex < 0 ? ~minIndex : minIndex; start < toIndex; start += blocks.length) {
             int count = Math.min(blocks.length, toIndex - start);
-            for (int index = 0; index < count; index++) {
-                blocks[index] = findBlock(lookup.cursor, keys[start + index], 0);
-            }
-            int sum = 0;
-            for (int index = 0; index < count; index++) {
-                sum += file.touchByte(getBlockPosition(blocks[index]))
-                        + file.touchByte(getBlockPosition(blocks[index] + 1) - 1);
-            }
-            lookup.touchedSum += sum;
+            prefetchBlocks(keys, start, count, lookup);
             joinBlocks(keys, start, count, lookup);
         }
+    }
+
+    /**
+     * Loads what lookups of the first {@code count} {@code keys} will read, and overwrites the array. A lookup is a
+     * chain of four dependent loads, so each loop does one of them for all keys.
+     */
+    void prefetchKeys(long[] keys, int count, Lookup lookup) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += file.touchByte(getFilterPosition(keys[index]));
+        }
+        int foundCount = 0;
+        for (int index = 0; index < count; index++) {
+            keys[foundCount] = keys[index];
+            foundCount += mayContain(keys[index]) ? 1 : 0;
+        }
+        lookup.touchedSum += sum;
+        prefetchBlocks(keys, 0, foundCount, lookup);
+    }
+
+    /** Finds the first block of each of some keys, stores it in {@code lookup.blocks} and loads both of its ends. */
+    private void prefetchBlocks(long[] keys, int start, int count, Lookup lookup) {
+        int[] blocks = lookup.blocks;
+        for (int index = 0; index < count; index++) {
+            blocks[index] = file.getInt(getSlotPosition(keys[start + index]));
+        }
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += file.touchByte(getEntryPosition(Math.max(0, blocks[index] - 1)))
+                    + file.touchByte(getEntryPosition(Math.min(blockCount, blocks[index] + 2)));
+        }
+        for (int index = 0; index < count; index++) {
+            blocks[index] = findBlock(lookup.cursor, keys[start + index], 0);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += file.touchByte(getBlockPosition(blocks[index]))
+                    + file.touchByte(getBlockPosition(blocks[index] + 1) - 1);
+        }
+        lookup.touchedSum += sum;
     }
 
     private void joinBlocks(long[] keys, int start, int count, Lookup lookup) {
@@ -110,7 +140,7 @@ final class IndexSection {
 
     /** Returns the last block that starts before ({@code key}, {@code minPosting}), or else the first block. */
     private int findBlock(BlockCursor cursor, long key, long minPosting) {
-        long slotPosition = header.getRadixTablePosition() + header.getSlot(key) * Integer.BYTES;
+        long slotPosition = getSlotPosition(key);
         int low = file.getInt(slotPosition);
         int high = file.getInt(slotPosition + Integer.BYTES);
         while (low < high) {
@@ -122,6 +152,14 @@ final class IndexSection {
             }
         }
         return Math.max(0, low - 1);
+    }
+
+    private long getFilterPosition(long key) {
+        return header.position() + header.getFilterWord(key) * Long.BYTES;
+    }
+
+    private long getSlotPosition(long key) {
+        return header.getRadixTablePosition() + header.getSlot(key) * Integer.BYTES;
     }
 
     private long getBlockPosition(int block) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
  * The newest frames and their postings, in arrays of a fixed capacity. The owner thread appends, and any thread reads
@@ -27,6 +28,9 @@ final class MemTable implements FrameSource, PostingSource {
     private final byte[] frames;
     private final long[] entries;
     private final long[] heads;
+    /** By index type. A lookup of an old request, or in an unused index, then loads no bucket. */
+    private final long[] minKeys = new long[IndexType.getCount()];
+
     private int entryCount;
     private volatile int frameBytes;
 
@@ -36,6 +40,7 @@ final class MemTable implements FrameSource, PostingSource {
         this.frames = new byte[capacityBytes];
         this.entries = new long[2 * entryCapacity];
         this.heads = new long[Integer.highestOneBit(Math.max(1, entryCapacity / 2))];
+        Arrays.fill(minKeys, Long.MAX_VALUE);
     }
 
     /** Returns the capacity that holds the given amounts. */
@@ -68,6 +73,9 @@ final class MemTable implements FrameSource, PostingSource {
     /** Adds a posting for the frame that is added next. */
     void addPosting(IndexType type, long term, boolean write) {
         long key = type.getKey(term);
+        if (key < minKeys[type.ordinal()]) {
+            minKeys[type.ordinal()] = key;
+        }
         long hash = computeHash(type, key);
         int bucket = getBucket(hash);
         long head = heads[bucket];
@@ -97,6 +105,9 @@ final class MemTable implements FrameSource, PostingSource {
 
     @Override
     public void findPostings(Lookup lookup) {
+        if (lookup.key < minKeys[lookup.type.ordinal()]) {
+            return;
+        }
         LongArrayList newestFirst = lookup.postingBuffer;
         newestFirst.clear();
         for (int entry = getNewestEntry(lookup.type, lookup.key); entry >= 0; entry = getPreviousEntry(entry)) {

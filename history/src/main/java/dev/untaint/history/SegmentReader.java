@@ -23,8 +23,8 @@ final class SegmentReader implements HistoryReader {
 
     private final Catalog catalog;
     private final Lookup lookup = new Lookup();
-    private final RecordView view = new RecordView();
     private final @Nullable FrameSource[] prefetchSources = new FrameSource[PREFETCH_COUNT];
+    private final long[] prefetchKeys = new long[PREFETCH_COUNT];
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
@@ -33,6 +33,7 @@ final class SegmentReader implements HistoryReader {
     private byte[] frame = buffer;
 
     private final ByteReader header = new ByteReader(buffer);
+    private RecordView view = new RecordView();
     private int recordLength;
     private int shardId;
     private long position;
@@ -57,6 +58,15 @@ final class SegmentReader implements HistoryReader {
                 Math.max(fromOffset, catalog.getStartOffset()),
                 toOffset,
                 offsets);
+    }
+
+    @Override
+    public void findRecords(long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
+        long maxSize = (long) offsets.size() + maxCount;
+        visitFrames(
+                Math.max(fromOffset, catalog.getStartOffset()),
+                toOffset,
+                offset -> offsets.size() < maxSize && offsets.add(offset));
     }
 
     @Override
@@ -93,6 +103,27 @@ final class SegmentReader implements HistoryReader {
         }
     }
 
+    @Override
+    public void prefetchTerms(Index index, LongArrayList terms, LongArrayList fromOffsets) {
+        IndexType type = IndexType.get(index.ordinal());
+        Version version = catalog.getVersion();
+        try {
+            for (IndexRun run : version.getIndexRuns().reversed()) {
+                int count = 0;
+                for (int element = 0; element < Math.min(terms.size(), PREFETCH_COUNT); element++) {
+                    prefetchKeys[count] = type.getKey(terms.getLong(element));
+                    count += fromOffsets.getLong(element) < run.getEndOffset() ? 1 : 0;
+                }
+                if (count == 0) {
+                    return;
+                }
+                run.getSection(type).prefetchKeys(prefetchKeys, count, lookup);
+            }
+        } catch (IllegalStateException error) {
+            catalog.requireNewVersion(version, error);
+        }
+    }
+
     /** Java has no prefetch instruction, so the last loop is short enough for the processor to overlap its loads. */
     private void touchFrames(Version version, long[] offsets, int start, int count) {
         for (int index = 0; index < count; index++) {
@@ -123,6 +154,16 @@ final class SegmentReader implements HistoryReader {
     @Override
     public @Nullable RecordView read(long offset) {
         return offset >= catalog.getStartOffset() && readFrame(offset) ? wrapRecord() : null;
+    }
+
+    @Override
+    public void clearCache() {
+        if (!largeFrames.isEmpty()) {
+            largeFrames.clear();
+            frame = buffer;
+            // The slices of the old view refer to large frames.
+            view = new RecordView();
+        }
     }
 
     @Override

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * and end where the memtables begin. The last memtable is the one that the owner appends to.
  */
 final class Version {
+    private static final int FRAME_SLOT_BITS = 10;
+
     private final List<HistoryFile> files;
+    private final List<IndexRun> indexRuns;
     private final List<MemTable> memTables;
     private final long deletedTick;
     private final FrameSource[] frameSources;
@@ -22,19 +25,29 @@ final class Version {
 
     private final long[] postingOffsets;
 
+    /** For equal ranges of offsets, the frame source in which each starts. It leaves few sources to search. */
+    private final int[] frameSlots = new int[(1 << FRAME_SLOT_BITS) + 2];
+
+    private final int frameSlotShift;
+
     /** {@code deletedTick} is the newest time tick whose posting has been deleted. */
     Version(List<HistoryFile> files, List<MemTable> memTables, long deletedTick) {
         this.files = files.stream()
                 .sorted(Comparator.comparingLong(HistoryFile::getStartOffset))
                 .toList();
+        this.indexRuns = getFiles(IndexRun.class);
         this.memTables = List.copyOf(memTables);
         this.deletedTick = deletedTick;
         this.frameSources = Stream.concat(getFiles(DataFile.class).stream(), memTables.stream())
                 .toArray(FrameSource[]::new);
-        this.postingSources = Stream.concat(getFiles(IndexRun.class).stream(), memTables.stream())
-                .toArray(PostingSource[]::new);
+        this.postingSources =
+                Stream.concat(indexRuns.stream(), memTables.stream()).toArray(PostingSource[]::new);
         this.frameOffsets = getStartOffsets(frameSources);
         this.postingOffsets = getStartOffsets(postingSources);
+        long firstOffset = Arrays.stream(frameOffsets).min().orElse(0);
+        long rangeBytes = Arrays.stream(frameOffsets).max().orElse(0) - firstOffset;
+        this.frameSlotShift = Long.SIZE - Long.numberOfLeadingZeros(rangeBytes >>> FRAME_SLOT_BITS);
+        Arrays.setAll(frameSlots, slot -> findRange(frameOffsets, firstOffset + ((long) slot << frameSlotShift)));
     }
 
     private static long[] getStartOffsets(OffsetRange[] ranges) {
@@ -43,8 +56,12 @@ final class Version {
 
     /** Returns the index of the last range that starts at or before {@code offset}, or 0. */
     private static int findRange(long[] startOffsets, long offset) {
-        int low = 0;
-        for (int count = startOffsets.length; count > 1; count -= count / 2) {
+        return findRange(startOffsets, 0, startOffsets.length - 1, offset);
+    }
+
+    private static int findRange(long[] startOffsets, int firstIndex, int lastIndex, long offset) {
+        int low = firstIndex;
+        for (int count = lastIndex - firstIndex + 1; count > 1; count -= count / 2) {
             // Arithmetic instead of a branch, which random offsets would mispredict.
             low += (count / 2) & (int) ~((offset - startOffsets[low + count / 2]) >> (Long.SIZE - 1));
         }
@@ -57,6 +74,10 @@ final class Version {
 
     <T extends HistoryFile> List<T> getFiles(Class<T> type) {
         return files.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    List<IndexRun> getIndexRuns() {
+        return indexRuns;
     }
 
     List<MemTable> getMemTables() {
@@ -74,7 +95,11 @@ final class Version {
 
     /** Returns null if the frame has been deleted. */
     @Nullable FrameSource findFrameSource(long offset) {
-        return offset < frameOffsets[0] ? null : frameSources[findRange(frameOffsets, offset)];
+        if (offset < frameOffsets[0]) {
+            return null;
+        }
+        int slot = (int) Math.min((offset - frameOffsets[0]) >>> frameSlotShift, 1 << FRAME_SLOT_BITS);
+        return frameSources[findRange(frameOffsets, frameSlots[slot], frameSlots[slot + 1], offset)];
     }
 
     void findPostings(Lookup lookup) {

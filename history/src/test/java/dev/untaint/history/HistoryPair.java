@@ -243,6 +243,13 @@ final class HistoryPair implements AutoCloseable {
     private void assertEqualScans(long from, long to) {
         long modelFrom = toModelOffset(from);
         long modelTo = toModelOffset(to);
+        int maxCount = random.nextInt(100);
+        LongArrayList found = new LongArrayList();
+        LongArrayList expected = new LongArrayList();
+        actual.createReader().findRecords(from, to, maxCount, found);
+        model.createReader().findRecords(modelFrom, modelTo, maxCount, expected);
+        expected.replaceAll((long offset) -> offsets.getLong((int) offset));
+        assertThat(found.toLongArray()).isEqualTo(expected.toLongArray());
         assertEqualVisits(
                 visitor -> actual.scan(from, to, visitor), visitor -> model.scan(modelFrom, modelTo, visitor));
         assertEqualVisits(
@@ -276,7 +283,9 @@ final class HistoryPair implements AutoCloseable {
         int maxCount = 1 + random.nextInt(50);
         LongArrayList found = new LongArrayList();
         LongArrayList expected = new LongArrayList();
-        actual.createReader().findOffsets(index, term, true, from, to, maxCount, found);
+        HistoryReader reader = actual.createReader();
+        reader.prefetchTerms(index, LongArrayList.of(term, ~term, term + 1), LongArrayList.of(from, 0, to));
+        reader.findOffsets(index, term, true, from, to, maxCount, found);
         model.createReader().findOffsets(index, term, true, modelFrom, modelTo, maxCount, expected);
         assertThat(found.toLongArray())
                 .isEqualTo(expected.longStream()

@@ -41,12 +41,18 @@ public final class AppendBenchmark {
         if (arguments.length != ARGUMENT_COUNT) {
             throw new IllegalArgumentException("expected CLUSTER_FILE GROUP COMMAND_COUNT FORGED_COUNT");
         }
-        Path clusterFile = Path.of(arguments[0]);
+        appendHistory(
+                Path.of(arguments[0]),
+                Integer.parseInt(arguments[1]),
+                Long.parseLong(arguments[2]),
+                Integer.parseInt(arguments[3]));
+    }
+
+    static void appendHistory(Path clusterFile, int group, long commandCount, int forgedCount)
+            throws InterruptedException {
         ClusterFile cluster = ClusterFile.read(clusterFile);
-        int group = Integer.parseInt(arguments[1]);
         var benchmark = new AppendBenchmark();
-        benchmark.createBatches(
-                cluster.toTopology(), group, Long.parseLong(arguments[2]), Integer.parseInt(arguments[3]));
+        benchmark.createBatches(cluster.toTopology(), group, commandCount, forgedCount);
         Map<Integer, SyntheticShard> shards = new HashMap<>();
         try {
             for (ServiceNodeConfig node : cluster.getServiceNodes()) {

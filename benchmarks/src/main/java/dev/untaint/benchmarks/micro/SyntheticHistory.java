@@ -21,8 +21,9 @@ final class SyntheticHistory {
     static final String ATTACKER = "attacker";
     static final int SELLER_COUNT = 30_000;
 
-    private static final int SERVICE_COUNT = 10;
-    private static final int SHARDS_PER_SERVICE = 7;
+    static final int SERVICE_COUNT = 10;
+    static final int SHARDS_PER_SERVICE = 7;
+
     private static final int COMMANDS_PER_MILLI = 9;
     private static final int COMMANDS_PER_APPEND = 32;
     private static final int LISTING_COUNT = 3_000_000;

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * that the repair never touches, and on dirty fields. The property {@code older} adds that many commands on untouched
  * fields before the attack. The property {@code profile}, such as {@code full}, selects a {@link TamberloHistory}
  * instead, scaled to COMMAND_COUNT. FORGED_COUNT is then ignored. With {@code warmUp=true}, a {@link WarmUpTrace} of
- * the first group precedes the runs. {@code budgetMib} limits the memory of each tracer.
+ * the first group precedes the runs. {@code budgetMib} limits the memory of each tracer. {@code catchUpPercent} leaves
+ * that much of the history to a second round, as if it had been appended during the first.
  */
 public final class TracerBenchmark {
     private static final int FIRST_THREAD_ARGUMENT = 4;
@@ -53,6 +54,7 @@ public final class TracerBenchmark {
     private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(3);
     private static final int UNTOUCHED_COUNT = Integer.getInteger("untouched", 0);
     private static final int DIRTY_COUNT = Integer.getInteger("dirty", 0);
+    private static final int CATCH_UP_PERCENT = Integer.getInteger("catchUpPercent", 0);
     private static final long OLDER_COUNT = Long.getLong("older", 0);
 
     private static final @Nullable String PROFILE_NAME = System.getProperty("profile");
@@ -182,7 +184,9 @@ public final class TracerBenchmark {
         histories.forEach(history -> groups.add(new TracerGroup(job, history, topology, threadCount, groups, round)));
         IntConsumer setEndOffsets = tailRound -> IntStream.range(0, groups.size())
                 .forEach(group -> groups.get(group).endOffset = tailOffsets.get(group)[tailRound]);
-        setEndOffsets.accept(0);
+        for (int group = 0; group < groups.size(); group++) {
+            groups.get(group).endOffset = tailOffsets.get(group)[0] * (100 - CATCH_UP_PERCENT) / 100;
+        }
         Duration startCpu = ProcessTimes.getCpuTime();
         long startGcMillis = ProcessTimes.getGcMillis();
         long startJitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
@@ -192,6 +196,11 @@ public final class TracerBenchmark {
         long jitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - startJitMillis;
         Histogram callMicros = new Histogram(2);
         groups.forEach(group -> callMicros.add(group.callMicros));
+        setEndOffsets.accept(0);
+        Duration catchUpStartCpu = ProcessTimes.getCpuTime();
+        round.run(groups, List.of());
+        Duration catchUpCpu = ProcessTimes.getCpuTime().minus(catchUpStartCpu);
+
         double[] tailMillis = measureSortedMillis(TAIL_ROUND_COUNT, index -> {
             setEndOffsets.accept(index + 1);
             round.run(groups, List.of());
@@ -208,7 +217,8 @@ public final class TracerBenchmark {
                 "threads=%d seconds=%.2f cpu_seconds=%.1f gc_millis=%d jit_millis=%d"
                         + " call_p50_millis=%.1f call_p99_millis=%.1f"
                         + " tail_round_millis=%.2f late_member_millis=%.2f"
-                        + " late_member_max_millis=%.1f max_tracer_mib=%d members=%d fields=%d%n",
+                        + " late_member_max_millis=%.1f max_tracer_mib=%d members=%d fields=%d"
+                        + " catch_up_cpu_seconds=%.2f%n",
                 threadCount,
                 seconds,
                 cpuSeconds,
@@ -225,7 +235,8 @@ public final class TracerBenchmark {
                                 .orElse(0)
                         >> 20,
                 counts.taintedRequests(),
-                counts.dirtyFields());
+                counts.dirtyFields(),
+                catchUpCpu.toMillis() / 1e3);
         groups.forEach(TracerGroup::close);
     }
 

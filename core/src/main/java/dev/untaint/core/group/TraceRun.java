@@ -20,12 +20,17 @@ import java.util.List;
  * TRACE -> STAGE -> FENCE -> PREPARE
  *            ^--------+---------+      (abort)
  * </pre>
+ *
+ * <p>New members are <b>flushed</b> before they are saved, their compensations are fed, or the round counts as settled.
+ * The first round does that at intervals, or each link of a chain would cost a log entry, a chunk and two reports.
  */
 final class TraceRun {
     private static final int MAX_SAVES_IN_FLIGHT = 4;
 
     /** Before a fence, a shard must have been heard this recently, or the fence would wait for a dead process. */
     private static final long ALIVE_MILLIS = 2 * Leases.HEARTBEAT_MILLIS;
+
+    private static final long FIRST_ROUND_FLUSH_MILLIS = 10;
 
     private final GroupTerm term;
     private final RunSetup setup;
@@ -35,6 +40,8 @@ final class TraceRun {
     private RunDirective directive;
     private long startedRound;
     private long roundStartMillis;
+    private int flushedBatchCount;
+    private boolean flushTimerPending;
     private int savedBatchCount;
     private int savesInFlight;
 
@@ -99,8 +106,28 @@ final class TraceRun {
             driver.setEndOffset(term.state.getHistory().getEndOffset());
         }
         exchange.sendBatches();
-        while (isStaging() && savedBatchCount < members.size() && savesInFlight < MAX_SAVES_IN_FLIGHT) {
+        flushIfDue();
+        driver.setFeedsPaused(!isFlushed());
+        while (isStaging() && savedBatchCount < flushedBatchCount && savesInFlight < MAX_SAVES_IN_FLIGHT) {
             saveNextBatch();
+        }
+    }
+
+    private boolean isFlushed() {
+        return flushedBatchCount == members.size();
+    }
+
+    private void flushIfDue() {
+        if (directive.round() > 1) {
+            flushedBatchCount = members.size();
+        } else if (!isFlushed() && !flushTimerPending && !driver.isRunning()) {
+            // Only between calls, so that the next call fills the feeds.
+            flushedBatchCount = members.size();
+            flushTimerPending = true;
+            term.node.environment().clock().schedule(FIRST_ROUND_FLUSH_MILLIS, () -> {
+                flushTimerPending = false;
+                term.loop.requestRun();
+            });
         }
     }
 
@@ -164,6 +191,7 @@ final class TraceRun {
         }
         boolean settled = started
                 && driver.isIdle()
+                && isFlushed()
                 && waitingFor.isEmpty()
                 && (!awaitsStaging || savedBatchCount == members.size());
         return new ControlMessage.RunReport(

@@ -41,6 +41,7 @@ final class TracerDriver {
     private long tracedOffset = -1;
     private long callCount;
     private boolean running;
+    private boolean feedsPaused;
 
     TracerDriver(GroupTerm term, TraceJob job, Consumer<TraceOutput> onOutput) {
         this.term = term;
@@ -105,6 +106,15 @@ final class TracerDriver {
         return failure.isEmpty() ? output.refusal() : failure;
     }
 
+    /** While feeds are paused, only a new one gets chunks. */
+    void setFeedsPaused(boolean paused) {
+        feedsPaused = paused;
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
     boolean isIdle() {
         return !running && output.idle() && pendingMembers.isEmpty() && tracedOffset == endOffset;
     }
@@ -130,10 +140,11 @@ final class TracerDriver {
                 continue;
             }
             feeds.put(session.getId(), feed);
-            if (feed.start()) {
+            boolean isNew = feed.start();
+            if (isNew) {
                 restarted.add(session.getId());
             }
-            if (feed.hasRoom()) {
+            if (feed.hasRoom() && (isNew || !feedsPaused)) {
                 ready.add(session.getId());
             }
         }

@@ -25,6 +25,11 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
+    public void findRecords(long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
+        delegate.findRecords(fromOffset, toOffset, maxCount, offsets);
+    }
+
+    @Override
     public void findRequestWrites(
             long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
         delegate.findRequestWrites(requestIds, fromOffset, toOffset, offsets, foundIds);
@@ -36,8 +41,18 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
+    public void prefetchTerms(Index index, LongArrayList terms, LongArrayList fromOffsets) {
+        delegate.prefetchTerms(index, terms, fromOffsets);
+    }
+
+    @Override
     public @Nullable RecordView read(long offset) {
         return delegate.read(offset);
+    }
+
+    @Override
+    public void clearCache() {
+        delegate.clearCache();
     }
 
     @Override

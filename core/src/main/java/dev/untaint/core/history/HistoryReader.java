@@ -25,6 +25,9 @@ public interface HistoryReader {
             int maxCount,
             LongArrayList offsets);
 
+    /** Adds the offsets of the first {@code maxCount} records of a range to {@code offsets}, in increasing order. */
+    void findRecords(long fromOffset, long toOffset, int maxCount, LongArrayList offsets);
+
     /**
      * Looks up the writes of many requests in {@link Index#REQUEST}, which is much faster than one at a time. Each
      * result adds its offset to {@code offsets}, and its id to {@code foundIds}. The offsets of one id are in
@@ -50,6 +53,12 @@ public interface HistoryReader {
      */
     default void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {}
 
+    /**
+     * Announces lookups of up to {@link #PREFETCH_COUNT} {@code terms}, each from its element of {@code fromOffsets},
+     * so that their cache misses overlap. It changes no result.
+     */
+    default void prefetchTerms(Index index, LongArrayList terms, LongArrayList fromOffsets) {}
+
     /** Prefetches for a loop over all of {@code offsets}, before it reads the one at {@code index}. */
     default void prefetchFrom(LongArrayList offsets, int index) {
         if (index % PREFETCH_COUNT == 0) {
@@ -59,6 +68,9 @@ public interface HistoryReader {
 
     /** Returns the record at an offset from a lookup, valid until the next read, or null if it has expired since. */
     @Nullable RecordView read(long offset);
+
+    /** Frees the copies of large records that the reader keeps for repeated reads. The last record becomes invalid. */
+    default void clearCache() {}
 
     /** Returns the stream of the last record read. */
     int getShardId();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,6 +213,13 @@ public final class MemoryHistory implements HistoryWriter {
                     }
                 }
             }
+        }
+
+        @Override
+        public void findRecords(long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
+            LongStream.range(Math.max(fromOffset, getStartOffset()), Math.min(toOffset, getEndOffset()))
+                    .limit(maxCount)
+                    .forEach(offsets::add);
         }
 
         @Override

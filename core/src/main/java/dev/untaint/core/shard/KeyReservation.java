@@ -52,8 +52,8 @@ final class KeyReservation {
         if (belongsTo(endedStep)) {
             step.key.reservation = null;
             for (Call waiter : waiters.reversed()) {
- step.key.getLockWaiters().addFirst(waiter);
-}
+                step.key.getLockWaiters().addFirst(waiter);
+            }
             return;
         }
         step.key.locked = false;

@@ -50,6 +50,12 @@ final class ByteArena {
         return Arrays.equals(getPage(address), position, position + getLength(address), bytes, 0, length);
     }
 
+    /** Returns a byte at or near {@code address}. Its only use is to load a cache line. */
+    int touchByte(long address) {
+        byte[] page = getPage(address);
+        return page[Math.min(getPosition(address), page.length - 1)];
+    }
+
     byte[] getBytes(long address) {
         int position = getPosition(address);
         return Arrays.copyOfRange(getPage(address), position, position + getLength(address));

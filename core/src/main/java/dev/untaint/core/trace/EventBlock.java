@@ -6,6 +6,7 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.Arrays;
@@ -178,8 +179,8 @@ final class EventBlock {
         copy.evicted = true;
         for (int index = 0; index < size; index++) {
             if (isSurvivingOperation(index)) {
-                ByteWriter payload = copy.addPayloadEvent(
-                        getOffset(index), getRequestId(index), FoldState.SURVIVES, Kind.APPLY, Value.ABSENT);
+                ByteWriter payload =
+                        copy.addPayloadEvent(getOffset(index), getRequestId(index), Kind.APPLY, Value.ABSENT);
                 CALL_CODEC.write(payload, getOperationCall(index));
             }
         }
@@ -206,33 +207,76 @@ final class EventBlock {
         invalidate();
     }
 
-    void addOp(long offset, long requestId, int removalEpoch, Op op) {
+    boolean hasWriteFrom(int start) {
+        for (int index = start; index < size; index++) {
+            if (!getKind(index).isRead()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Gives {@code removalEpoch} to the step that was just added, whose first event is at {@code start}. */
+    void removeLastStep(int start, int removalEpoch, boolean keepsReads) {
+        int end = size;
+        size = start;
+        for (int index = start; index < end; index++) {
+            if (keepsReads || !getKind(index).isRead()) {
+                events[size * STRIDE + OPERAND] = getOperand(index);
+                setHeader(size++, (int) events[index * STRIDE + HEADER] & 0xFF, removalEpoch);
+            }
+        }
+    }
+
+    /** Like the overload for a decoded operation, but decodes only what has a value that the block needs. */
+    void addOp(long offset, RecordHeader record, OpCursor op) {
+        boolean isAdd = op.getKind() == OpCursor.Kind.ADD;
+        if (isAdd ? firstBefore != null : op.getKind() == OpCursor.Kind.GET) {
+            recordAccess(record, isAdd);
+            addEvent(offset, record.requestId(), isAdd ? Kind.ADD : Kind.GET, isAdd ? op.getNumber() : 0);
+        } else {
+            addOp(offset, record, op.decode());
+        }
+    }
+
+    /** Adds an operation of a surviving step, or a change of a compensation record. */
+    void addOp(long offset, RecordHeader record, Op op) {
+        if (op instanceof Op.FieldOp) {
+            recordAccess(record, op instanceof Op.Write);
+        }
         if (firstBefore == null && op instanceof Op.Write write) {
             firstBefore = write.before();
         }
+        long requestId = record.requestId();
         switch (op) {
-            case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, removalEpoch, Kind.GET, 0);
+            case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, Kind.GET, 0);
             case Op.AtLeast atLeast -> {
                 Kind kind = atLeast.result() ? Kind.AT_LEAST_TRUE : Kind.AT_LEAST_FALSE;
-                addEvent(offset, requestId, removalEpoch, kind, atLeast.threshold());
+                addEvent(offset, requestId, kind, atLeast.threshold());
             }
-            case Op.Add add -> addEvent(offset, requestId, removalEpoch, Kind.ADD, add.delta());
-            case Op.Put put
-            when put.after() instanceof Value.Int number ->
-                addEvent(offset, requestId, removalEpoch, Kind.PUT, number.value());
-            case Op.Put put -> addPayloadEvent(offset, requestId, removalEpoch, Kind.PUT, put.after());
+            case Op.Add add -> addEvent(offset, requestId, Kind.ADD, add.delta());
+            case Op.Put put -> addPut(offset, record, put.after());
             case Op.Apply apply ->
                 CALL_CODEC.write(
-                        addPayloadEvent(offset, requestId, removalEpoch, Kind.APPLY, apply.after()),
+                        addPayloadEvent(offset, requestId, Kind.APPLY, apply.after()),
                         new FeedItem.OperationCall(apply.operation(), apply.argument()));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
 
-    void addCompensation(long offset, int epoch, Op.Write change) {
-        firstBefore = firstBefore == null ? change.before() : firstBefore;
-        addPayloadEvent(offset, Ids.NONE, FoldState.SURVIVES, Kind.COMPENSATION, change.after())
-                .writeUnsigned(epoch);
+    private void addPut(long offset, RecordHeader record, Value after) {
+        if (record.compensated()) {
+            addPayloadEvent(offset, Ids.NONE, Kind.COMPENSATION, after).writeUnsigned(record.epoch());
+        } else if (after instanceof Value.Int(long number)) {
+            addEvent(offset, record.requestId(), Kind.PUT, number);
+        } else {
+            addPayloadEvent(offset, record.requestId(), Kind.PUT, after);
+        }
+    }
+
+    private void recordAccess(RecordHeader record, boolean isWrite) {
+        lastShardId = record.shardId();
+        lastWritePosition = isWrite ? record.position() : lastWritePosition;
     }
 
     /** Returns whether the step from {@code start} to {@code end} observes a difference if it survives. */
@@ -304,24 +348,24 @@ final class EventBlock {
     }
 
     /** Returns the writer for the rest of the payload. */
-    private ByteWriter addPayloadEvent(long offset, long requestId, int removalEpoch, Kind kind, Value after) {
+    private ByteWriter addPayloadEvent(long offset, long requestId, Kind kind, Value after) {
         if (payloads == null) {
             payloads = new ByteWriter(PAYLOAD_OVERHEAD_BYTES);
         }
-        addEvent(offset, requestId, removalEpoch, kind, payloads.size());
+        addEvent(offset, requestId, kind, payloads.size());
         events[(size - 1) * STRIDE + HEADER] |= HAS_PAYLOAD;
         VALUE_CODEC.write(payloads, after);
         return payloads;
     }
 
-    private void addEvent(long offset, long requestId, int removalEpoch, Kind kind, long operand) {
+    private void addEvent(long offset, long requestId, Kind kind, long operand) {
         if (size * STRIDE == events.length) {
             events = Arrays.copyOf(events, (size + size / 2 + 2) * STRIDE);
         }
         events[size * STRIDE + OFFSET] = offset;
         events[size * STRIDE + REQUEST_ID] = requestId;
         events[size * STRIDE + OPERAND] = operand;
-        setHeader(size++, kind.ordinal(), removalEpoch);
+        setHeader(size++, kind.ordinal(), FoldState.SURVIVES);
     }
 
     private void setHeader(int index, int kindBits, int removalEpoch) {

@@ -2,6 +2,7 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
@@ -15,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class EventLoader {
     private static final int MAX_SHARED_OFFSETS = 4;
 
-    HistoryReader reader;
+    /** Its cache is outside the memory budget, so a task clears it when it ends. */
+    final HistoryReader reader;
 
     private final TraceContext context;
     private final LargeRecordCache largeRecords = new LargeRecordCache();
-    private final List<Op> ops = new ArrayList<>();
     /** If not empty, all records of the key with sharedKeyTerm, from the first of them to the end offset. */
     private final LongArrayList sharedOffsets = new LongArrayList();
 
@@ -76,29 +77,23 @@ final class EventLoader {
         return matches ? record : null;
     }
 
-    /** Appends the events of the record at {@code offset}. Removed requests' reads are optional. */
-    void loadRecord(FieldName name, long offset, boolean includesRemovedReads, EventBlock block) {
-        RecordHeader record = findOps(name, offset);
-        if (record == null) {
+    /**
+     * Appends the events of the record at {@code offset}. Removed requests' reads are optional.
+     *
+     * @param lastTaintOffset a write after it is not looked up among the members. If its request is or becomes one,
+     *     loading that member removes the step.
+     */
+    void loadRecord(FieldName name, long offset, long lastTaintOffset, boolean includesRemovedReads, EventBlock block) {
+        int start = block.size();
+        long requestId = addEvents(name, offset, block);
+        if (requestId == Ids.NONE || block.size() == start) {
             return;
         }
-        long requestId = record.requestId();
-        int removalEpoch = record.step() ? context.findRemovalEpoch(requestId, offset) : FoldState.SURVIVES;
-        for (int index = 0; index < ops.size(); index++) {
-            Op op = ops.get(index);
-            if (op instanceof Op.FieldOp) {
-                block.lastShardId = record.shardId();
-            }
-            if (op instanceof Op.Write write) {
-                block.lastWritePosition = record.position();
-                if (record.compensated()) {
-                    block.addCompensation(offset, record.epoch(), write);
-                } else {
-                    block.addOp(offset, requestId, removalEpoch, op);
-                }
-            } else if (removalEpoch == FoldState.SURVIVES || includesRemovedReads) {
-                block.addOp(offset, requestId, removalEpoch, op);
-            }
+        int removalEpoch = offset > lastTaintOffset && block.hasWriteFrom(start)
+                ? context.earlierClosures.findRemovalEpoch(requestId, offset)
+                : context.findRemovalEpoch(requestId, offset);
+        if (removalEpoch != FoldState.SURVIVES) {
+            block.removeLastStep(start, removalEpoch, includesRemovedReads);
         }
     }
 
@@ -136,42 +131,39 @@ final class EventLoader {
         largeRecords.clear();
     }
 
-    /** A reader keeps large records outside the memory budget, so each of the many idle loaders gets an empty one. */
-    void replaceReader() {
-        reader = context.history.createReader();
-    }
-
     long getAllocatedBytes() {
         return largeRecords.getAllocatedBytes();
     }
 
-    /** Fills {@link #ops} from the record at {@code offset}. Returns null if {@link #readKeyRecord} would. */
-    private @Nullable RecordHeader findOps(FieldName name, long offset) {
-        ops.clear();
+    /** Adds a record's events as surviving. Returns its request, or {@link Ids#NONE} if it is no step of the key. */
+    private long addEvents(FieldName name, long offset, EventBlock block) {
         LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
         if (cached != null) {
-            if (!Arrays.equals(cached.key, name.key)
-                    || context.getServiceHash(cached.header.shardId()) != name.serviceHash) {
-                return null;
-            }
-            cached.findOps(name.getField(), ops);
-            return cached.header;
+            boolean matches = Arrays.equals(cached.key, name.key)
+                    && context.getServiceHash(cached.header.shardId()) == name.serviceHash;
+            return matches ? addCachedEvents(name, offset, cached, block) : Ids.NONE;
         }
         RecordView record = readKeyRecord(name, offset);
         if (record == null) {
-            return null;
+            return Ids.NONE;
         }
         RecordHeader header = RecordHeader.copyFrom(reader, record);
         if (record.getOpCount() >= LargeRecordCache.MIN_OP_COUNT) {
-            largeRecords.addEntry(offset, header, record).findOps(name.getField(), ops);
-            return header;
+            return addCachedEvents(name, offset, largeRecords.addEntry(offset, header, record), block);
         }
         for (OpCursor op = record.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.GET_ALL
                     || (op.getKind().hasField() && op.getField().contentEquals(name.field))) {
-                ops.add(op.decode());
+                block.addOp(offset, header, op);
             }
         }
-        return header;
+        return header.requestId();
+    }
+
+    private static long addCachedEvents(FieldName name, long offset, LargeRecordCache.Entry record, EventBlock block) {
+        List<Op> ops = new ArrayList<>();
+        record.findOps(name.getField(), ops);
+        ops.forEach(op -> block.addOp(offset, record.header, op));
+        return record.header.requestId();
     }
 }

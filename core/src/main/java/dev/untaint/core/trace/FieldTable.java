@@ -2,6 +2,7 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.Terms;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -36,6 +37,22 @@ final class FieldTable {
 
     int getKeyCount() {
         return keys.getRowCount();
+    }
+
+    /** Announces lookups of keys and fields, so that their cache misses overlap. */
+    void prefetch(LongArrayList keyTerms, LongArrayList fieldTerms) {
+        keys.prefetch(keyTerms);
+        fields.prefetch(fieldTerms);
+    }
+
+    /** Visits the keys with {@code keyTerms}, and rarely others. */
+    void visitKeys(LongArrayList keyTerms, NameTable.RowVisitor visitor) {
+        keys.visitRows(keyTerms, visitor);
+    }
+
+    /** Visits the fields with {@code fieldTerms}, and rarely others. */
+    void visitFields(LongArrayList fieldTerms, NameTable.RowVisitor visitor) {
+        fields.visitRows(fieldTerms, visitor);
     }
 
     int findKey(long keyTerm, long serviceHash, byte[] key) {
@@ -78,6 +95,10 @@ final class FieldTable {
 
     long getKeyTerm(int keyRow) {
         return keys.get(keyRow, KEY_TERM);
+    }
+
+    long computeFieldTerm(int row) {
+        return Terms.ofField(getKeyTerm(getKeyRow(row)), fields.getName(row));
     }
 
     int getKeyFieldCount(int keyRow) {

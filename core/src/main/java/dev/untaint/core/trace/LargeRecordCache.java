@@ -81,7 +81,7 @@ final class LargeRecordCache {
     private long cachedBytes;
 
     @Nullable Entry findEntry(long offset) {
-        return entries.getAndMoveToLast(offset);
+        return entries.isEmpty() ? null : entries.getAndMoveToLast(offset);
     }
 
     /** Decodes a record that is not cached, and evicts the least recently used ones to make room. */

@@ -3,14 +3,16 @@ package dev.untaint.core.trace;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.StoredRecord;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.OpCursor;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the requests that match the selector, through the index of its most selective component. A child request that
@@ -23,6 +25,7 @@ final class MarkedSearch {
     private final HistoryReader reader;
     private final Index index;
     private final long[] terms;
+    private final byte @Nullable [] principal;
     private final Candidates marked = new Candidates();
     private final LongArrayList offsets = new LongArrayList();
     private int termIndex;
@@ -32,6 +35,7 @@ final class MarkedSearch {
         this.context = context;
         this.reader = context.history.createReader();
         Selector selector = context.job.selector();
+        principal = selector.principal() == null ? null : selector.principal().getBytes(StandardCharsets.UTF_8);
         if (selector.requestIds() != null) {
             index = Index.REQUEST;
             terms = Arrays.stream(selector.requestIds()).map(Terms::ofRequest).toArray();
@@ -60,9 +64,9 @@ final class MarkedSearch {
             reader.findOffsets(
                     index, terms[termIndex], false, fromOffset, context.endOffset, MAX_PAGE_RECORDS, offsets);
             for (int element = 0; element < offsets.size(); element++) {
-                StoredRecord stored = reader.readRecord(offsets.getLong(element));
-                if (stored != null && stored.record() instanceof StreamRecord.Step step) {
-                    checkStep(step, stored.offset());
+                RecordView record = reader.read(offsets.getLong(element));
+                if (record != null && record.isStep()) {
+                    checkStep(record, offsets.getLong(element));
                 }
             }
             boolean hasMore = offsets.size() == MAX_PAGE_RECORDS;
@@ -74,17 +78,19 @@ final class MarkedSearch {
         return work;
     }
 
-    /** Notes the step's request and its children, if they match. */
-    void checkStep(StreamRecord.Step step, long offset) {
-        if (context.job.frozen()) {
+    /** Notes the step's request and its children, if they match. It may move the step's cursor. */
+    void checkStep(RecordView step, long offset) {
+        // Children have their sender's principal.
+        if (context.job.frozen() || (principal != null && !step.getPrincipal().contentEquals(principal))) {
             return;
         }
-        if (context.job.selector().matches(step.request())) {
-            mark(step.request().id(), offset);
+        RequestInfo request = step.decodeRequest();
+        if (context.job.selector().matches(request)) {
+            mark(request.id(), offset);
         }
-        for (Op op : step.ops()) {
-            if (op instanceof Op.Send send && context.matchesChild(step.request(), send.childId())) {
-                mark(send.childId(), offset);
+        for (OpCursor op = step.rewindOps(); op.next(); ) {
+            if (op.getKind() == OpCursor.Kind.SEND && context.matchesChild(request, op.getCreatedId())) {
+                mark(op.getCreatedId(), offset);
             }
         }
     }

@@ -57,10 +57,11 @@ final class MemberLoader {
     /** Loads steps in the tail, whose requests were loaded before. Returns the work done. */
     long loadSteps(LongArrayList offsets) {
         createTasks(1);
-        HistoryReader reader = context.history.createReader();
+        Task task = tasks.getFirst();
         for (int index = 0; index < offsets.size(); index++) {
-            tasks.getFirst().loadStep(reader, offsets.getLong(index), Ids.NONE);
+            task.loadStep(offsets.getLong(index), Ids.NONE);
         }
+        task.reader.clearCache();
         return mergeResults(1);
     }
 
@@ -106,6 +107,9 @@ final class MemberLoader {
         final EffectBuffer effects = new EffectBuffer();
         final LongArrayList deferredOffsets = new LongArrayList();
         final MemberWrites[] writesByPartition = new MemberWrites[Partitions.COUNT];
+        /** Its cache is outside the memory budget, so it is cleared after each phase. */
+        final HistoryReader reader;
+
         long firstWriteOffset = Long.MAX_VALUE;
 
         private final TraceContext context;
@@ -114,12 +118,11 @@ final class MemberLoader {
 
         Task(TraceContext context) {
             this.context = context;
+            reader = context.history.createReader();
             Arrays.setAll(writesByPartition, _ -> new MemberWrites());
         }
 
         void loadMembers(long[] requestIds, int from, int to) {
-            // A reader that outlived the phase would keep large records outside the memory budget.
-            HistoryReader reader = context.history.createReader();
             long fromOffset = context.history.findFirstOffset(Ids.getTimeMillis(requestIds[from]));
             offsets.clear();
             foundIds.clear();
@@ -127,12 +130,13 @@ final class MemberLoader {
                     Arrays.copyOfRange(requestIds, from, to), fromOffset, context.endOffset, offsets, foundIds);
             for (int index = 0; index < offsets.size(); index++) {
                 reader.prefetchFrom(offsets, index);
-                loadStep(reader, offsets.getLong(index), foundIds.getLong(index));
+                loadStep(offsets.getLong(index), foundIds.getLong(index));
             }
+            reader.clearCache();
         }
 
         /** If {@code requestId} is given, ignores the step of another request, which is its sender. */
-        void loadStep(HistoryReader reader, long offset, long requestId) {
+        void loadStep(long offset, long requestId) {
             RecordView step = reader.read(offset);
             if (step == null || (requestId != Ids.NONE && step.getRequestId() != requestId)) {
                 return;

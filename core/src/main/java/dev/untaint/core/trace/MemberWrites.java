@@ -5,14 +5,15 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * The writes of members' steps that one task read for one partition, so that the partition does not read them again.
- * One thread fills it, and later one drains it.
+ * One thread fills it, and later one drains it. The terms of the keys and fields are in lists of their own.
  *
  * <pre>
- * step:  | offset | service hash (8) | key term (8) | key | write ... | END |
- * write: | ADD or OTHER | field term (8) | field | delta, for ADD |
+ * step:  | offset | service hash (8) | key | write ... | END |
+ * write: | ADD or OTHER | field | delta, for ADD |
  * </pre>
  */
 final class MemberWrites {
@@ -34,18 +35,18 @@ final class MemberWrites {
     static final long NO_DELTA = Long.MIN_VALUE;
 
     private ByteWriter writer = new ByteWriter();
-    private int stepCount;
+    private LongArrayList keyTerms = new LongArrayList();
+    private LongArrayList fieldTerms = new LongArrayList();
 
     int getStepCount() {
-        return stepCount;
+        return keyTerms.size();
     }
 
     /** Moves the cursor of {@code step}. */
     void addStep(long offset, long serviceHash, long keyTerm, RecordView step) {
-        stepCount++;
         writer.writeFixedLong(offset);
         writer.writeFixedLong(serviceHash);
-        writer.writeFixedLong(keyTerm);
+        keyTerms.add(keyTerm);
         step.getKey().writeTo(writer);
         // A counter would parse a large record once for each of its fields.
         boolean allowsCounters = step.getOpCount() < LargeRecordCache.MIN_OP_COUNT;
@@ -54,7 +55,7 @@ final class MemberWrites {
                 boolean isAdd =
                         allowsCounters && op.getKind() == OpCursor.Kind.ADD && CounterSummary.isSmall(op.getNumber());
                 writer.writeByte(isAdd ? ADD : OTHER);
-                writer.writeFixedLong(Terms.ofField(keyTerm, op.getField()));
+                fieldTerms.add(Terms.ofField(keyTerm, op.getField()));
                 op.getField().writeTo(writer);
                 if (isAdd) {
                     writer.writeSigned(op.getNumber());
@@ -64,21 +65,32 @@ final class MemberWrites {
         writer.writeByte(END);
     }
 
+    void prefetchRows(FieldTable table) {
+        table.prefetch(keyTerms, fieldTerms);
+    }
+
     void drain(Visitor visitor) {
         ByteReader reader = new ByteReader(writer.getArray(), 0, writer.size());
-        for (; stepCount > 0; stepCount--) {
+        int fieldIndex = 0;
+        for (int step = 0; step < keyTerms.size(); step++) {
             long offset = reader.readFixedLong();
-            int keyRow = visitor.visitKey(reader.readFixedLong(), reader.readFixedLong(), reader.readBytes());
+            int keyRow = visitor.visitKey(reader.readFixedLong(), keyTerms.getLong(step), reader.readBytes());
             for (int tag = reader.readByte(); tag != END; tag = reader.readByte()) {
                 visitor.visitWrite(
                         offset,
                         keyRow,
-                        reader.readFixedLong(),
+                        fieldTerms.getLong(fieldIndex++),
                         reader.readBytes(),
                         tag == ADD ? reader.readSigned() : NO_DELTA);
             }
         }
-        writer = writer.size() > MAX_RETAINED_BYTES ? new ByteWriter() : writer;
+        if (writer.size() + (long) fieldTerms.size() * Long.BYTES > MAX_RETAINED_BYTES) {
+            writer = new ByteWriter();
+            keyTerms = new LongArrayList();
+            fieldTerms = new LongArrayList();
+        }
         writer.clear();
+        keyTerms.clear();
+        fieldTerms.clear();
     }
 }

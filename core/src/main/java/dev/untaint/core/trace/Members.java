@@ -1,7 +1,6 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.repair.MemberBatch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,16 +11,16 @@ import java.util.List;
  */
 final class Members {
     private final RequestSet set = new RequestSet();
-    private final LongArrayList pendingIds = new LongArrayList();
+    private final PendingMembers pending = new PendingMembers();
     private final Candidates found = new Candidates();
     private final List<MemberBatch> received = new ArrayList<>();
-    private int pendingStart;
     private long count;
     private long markedCount;
     private long minId = Long.MAX_VALUE;
+    private long maxId;
 
     boolean contains(long requestId) {
-        return set.contains(requestId);
+        return requestId <= maxId && set.contains(requestId);
     }
 
     /** Adds what this tracer found, and clears {@code candidates}. */
@@ -53,20 +52,12 @@ final class Members {
     }
 
     int getPendingCount() {
-        return pendingIds.size() - pendingStart;
+        return pending.size();
     }
 
     /** Removes up to {@code maxCount} pending members, and returns their ids in increasing order. */
     long[] takePending(int maxCount) {
-        int end = pendingStart + Math.min(maxCount, getPendingCount());
-        long[] ids = Arrays.copyOfRange(pendingIds.elements(), pendingStart, end);
-        pendingStart = end;
-        if (pendingStart >= getPendingCount()) {
-            pendingIds.removeElements(0, pendingStart);
-            pendingStart = 0;
-        }
-        Arrays.sort(ids);
-        return ids;
+        return pending.removeOldest(maxCount);
     }
 
     /** Returns the members that this tracer has found since the last call. */
@@ -103,10 +94,11 @@ final class Members {
         if (!set.add(requestId)) {
             return false;
         }
-        pendingIds.add(requestId);
+        pending.add(requestId);
         count++;
         markedCount += cause == MemberBatch.MARKED ? 1 : 0;
         minId = Math.min(minId, requestId);
+        maxId = Math.max(maxId, requestId);
         return true;
     }
 }

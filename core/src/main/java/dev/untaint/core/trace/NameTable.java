@@ -2,6 +2,7 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -14,8 +15,19 @@ final class NameTable {
     private static final int PAGE_SHIFT = 12;
     private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
     private static final int INITIAL_ROWS = 8;
+    /** A smaller table stays in the processor's cache. */
+    private static final int MIN_PREFETCHED_ROWS = 64;
+
+    private static final int MAX_PREFETCHED_TERMS = 512;
     private static final int PARENT = -2;
     private static final int NAME = -1;
+
+    interface RowVisitor {
+        void visit(int termIndex, int row);
+    }
+
+    /** The sum of what was loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
+    long touchedSum;
 
     private final int stride;
     private final ByteArena names = new ByteArena();
@@ -55,6 +67,45 @@ final class NameTable {
         return row;
     }
 
+    /** Visits each row whose hash is that of one of {@code terms}, in their order. It compares no names. */
+    void visitRows(LongArrayList terms, RowVisitor visitor) {
+        prefetchRows(terms);
+        int mask = slots.length - 1;
+        for (int index = 0; index < terms.size(); index++) {
+            int hash = computeHash(terms.getLong(index));
+            for (int slot = findHash(hash, hash & mask); slots[slot] != 0; slot = findHash(hash, (slot + 1) & mask)) {
+                visitor.visit(index, (int) slots[slot] - 1);
+            }
+        }
+    }
+
+    /**
+     * Loads the slots, rows and names that lookups of {@code terms} will read. Each loop does one of these dependent
+     * loads for all terms, so that the cache misses overlap.
+     */
+    void prefetch(LongArrayList terms) {
+        for (int row : prefetchRows(terms)) {
+            touchedSum += names.touchByte(get(row, NAME));
+        }
+    }
+
+    /** Returns the rows that it has loaded. */
+    private int[] prefetchRows(LongArrayList terms) {
+        int mask = slots.length - 1;
+        int[] rows = new int[rowCount < MIN_PREFETCHED_ROWS ? 0 : Math.min(terms.size(), MAX_PREFETCHED_TERMS)];
+        for (int index = 0; index < rows.length; index++) {
+            touchedSum += slots[computeHash(terms.getLong(index)) & mask];
+        }
+        for (int index = 0; index < rows.length; index++) {
+            int hash = computeHash(terms.getLong(index));
+            rows[index] = Math.max(0, (int) slots[findHash(hash, hash & mask)] - 1);
+        }
+        for (int row : rows) {
+            touchedSum += get(row, PARENT) + get(row, PARENT + stride - 1);
+        }
+        return rows;
+    }
+
     long get(int row, int column) {
         return pages[row >>> PAGE_SHIFT][getIndex(row, column)];
     }
@@ -87,14 +138,21 @@ final class NameTable {
 
     private int findSlot(int hash, long parent, byte[] name) {
         int mask = slots.length - 1;
-        int slot = hash & mask;
-        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+        int slot = findHash(hash, hash & mask);
+        for (; slots[slot] != 0; slot = findHash(hash, (slot + 1) & mask)) {
             int row = (int) slots[slot] - 1;
-            if ((int) (slots[slot] >>> Integer.SIZE) == hash
-                    && getParent(row) == parent
-                    && names.contentEquals(get(row, NAME), name, name.length)) {
+            if (getParent(row) == parent && names.contentEquals(get(row, NAME), name, name.length)) {
                 break;
             }
+        }
+        return slot;
+    }
+
+    /** Returns the first slot from {@code fromSlot} that is empty or has {@code hash}. */
+    private int findHash(int hash, int fromSlot) {
+        int slot = fromSlot;
+        while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
+            slot = (slot + 1) & (slots.length - 1);
         }
         return slot;
     }

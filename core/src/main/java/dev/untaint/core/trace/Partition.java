@@ -1,10 +1,11 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
 import dev.untaint.core.trace.FieldTable.Column;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,6 +38,9 @@ final class Partition implements MemberWrites.Visitor {
     /** By key row: the first get_all in the tail that has not been compared with the key's dirty fields. */
     private final Int2LongLinkedOpenHashMap uncheckedScans = new Int2LongLinkedOpenHashMap();
 
+    private final LongArrayList prefetchTerms = new LongArrayList();
+    private final LongArrayList prefetchOffsets = new LongArrayList();
+
     private long timelineBytes;
     /** The first row that the current call of {@link #addWrites} has added. */
     private int firstNewRow;
@@ -65,11 +69,16 @@ final class Partition implements MemberWrites.Visitor {
         long stepCount = 0;
         for (MemberWrites writes : buffers) {
             stepCount += writes.getStepCount();
+            writes.prefetchRows(table);
             writes.drain(this);
         }
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (fold.hasBudget()) {
-                if (continuesKey(row + 1) && (row == firstNewRow || !continuesKey(row))) {
+                if ((row - firstNewRow) % HistoryReader.PREFETCH_COUNT == 0) {
+                    prefetchLookups(row, Index.KEY);
+                    prefetchLookups(row, Index.FIELD);
+                }
+                if (startsSharedKey(row)) {
                     fold.loader.shareOffsets(
                             table.getKeyTerm(table.getKeyRow(row)), table.get(row, Column.START_OFFSET));
                 }
@@ -79,7 +88,7 @@ final class Partition implements MemberWrites.Visitor {
             }
         }
         fold.loader.clearSharedOffsets();
-        fold.loader.replaceReader();
+        fold.loader.reader.clearCache();
         fold.addWork(stepCount);
     }
 
@@ -125,31 +134,26 @@ final class Partition implements MemberWrites.Visitor {
                 uncheckedScans.remove(keyRow);
             }
         }
-        fold.loader.replaceReader();
+        fold.loader.reader.clearCache();
     }
 
-    /** Queues the fields of a step in the tail. A clean field stays clean, unless the step is an earlier member's. */
-    void addTailStep(int keyRow, long offset, List<Op> ops) {
-        boolean mayBeUndone = offset < context.earlierClosures.getEndOffset();
-        for (Op op : ops) {
-            if (op instanceof Op.FieldOp fieldOp) {
-                int row = table.findField(keyRow, fieldOp.field());
-                if (row != NameTable.NOT_FOUND && (compensations.isDirty(row) || mayBeUndone)) {
-                    queue.add(row, offset);
-                }
-            } else if (op instanceof Op.GetAll && !context.job.frozen()) {
-                uncheckedScans.putIfAbsent(keyRow, offset);
-            }
-        }
-    }
-
-    /** Queues the fields that an earlier repair compensated in the tail. */
-    void addTailCompensation(int keyRow, long offset, List<StreamRecord.FieldChange> changes) {
-        for (StreamRecord.FieldChange change : changes) {
-            int row = table.findField(keyRow, change.field());
-            if (row != NameTable.NOT_FOUND) {
+    /** Queues the fields in the tail. A clean field stays clean, unless an earlier repair or its member changed it. */
+    void addTail(TailAccesses accesses) {
+        table.visitFields(accesses.fields.terms(), (index, row) -> {
+            long offset = accesses.fields.offsets().getLong(index);
+            if (compensations.isDirty(row) || offset < context.earlierClosures.getEndOffset()) {
                 queue.add(row, offset);
             }
+        });
+        table.visitFields(
+                accesses.compensatedFields.terms(),
+                (index, row) ->
+                        queue.add(row, accesses.compensatedFields.offsets().getLong(index)));
+        if (!context.job.frozen()) {
+            table.visitKeys(
+                    accesses.scannedKeys.terms(),
+                    (index, keyRow) -> uncheckedScans.putIfAbsent(
+                            keyRow, accesses.scannedKeys.offsets().getLong(index)));
         }
     }
 
@@ -178,8 +182,29 @@ final class Partition implements MemberWrites.Visitor {
                 + timelineBytes;
     }
 
+    /** Announces the lookups in {@code index} with which the folds of the next new fields will start. */
+    private void prefetchLookups(int fromRow, Index index) {
+        prefetchTerms.clear();
+        prefetchOffsets.clear();
+        for (int row = fromRow; row < Math.min(table.getFieldCount(), fromRow + HistoryReader.PREFETCH_COUNT); row++) {
+            if (index == Index.KEY ? startsSharedKey(row) : !continuesKey(row) && !continuesKey(row + 1)) {
+                prefetchTerms.add(
+                        index == Index.KEY ? table.getKeyTerm(table.getKeyRow(row)) : table.computeFieldTerm(row));
+                prefetchOffsets.add(table.get(row, Column.START_OFFSET));
+            }
+        }
+        if (prefetchTerms.size() > 1) {
+            fold.loader.reader.prefetchTerms(index, prefetchTerms, prefetchOffsets);
+        }
+    }
+
+    /** Returns whether {@code row} is the first of several new fields of one key, which share a lookup. */
+    private boolean startsSharedKey(int row) {
+        return continuesKey(row + 1) && (row == firstNewRow || !continuesKey(row));
+    }
+
     private boolean continuesKey(int row) {
-        return row < table.getFieldCount() && table.getKeyRow(row) == table.getKeyRow(row - 1);
+        return row > 0 && row < table.getFieldCount() && table.getKeyRow(row) == table.getKeyRow(row - 1);
     }
 
     /** Returns whether the fold is complete. Otherwise the field is queued again. */
@@ -190,16 +215,13 @@ final class Partition implements MemberWrites.Visitor {
         Timeline timeline = timelines.get(row);
         boolean isRetained = timeline != null;
         if (timeline == null) {
-            timeline = new Timeline(table.getName(row), table.get(row, Column.START_OFFSET));
+            timeline = new Timeline(
+                    table.getName(row), table.get(row, Column.START_OFFSET), table.get(row, Column.LAST_TAINT_OFFSET));
         }
         timelineBytes -= timeline.getAllocatedBytes();
         int keyRow = table.getKeyRow(row);
-        long suspendedOffset = fold.advance(
-                timeline,
-                keyRow,
-                table.get(row, Column.LAST_TAINT_OFFSET),
-                table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
-                isRetained);
+        long suspendedOffset =
+                fold.advance(timeline, keyRow, table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS, isRetained);
         if (!isRetained && shouldRetain(row, timeline)) {
             timelines.put(row, timeline);
             isRetained = true;

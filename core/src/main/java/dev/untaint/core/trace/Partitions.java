@@ -1,14 +1,11 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.record.ByteSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,19 +50,6 @@ final class Partitions {
         return partitionsByIndex[getIndex(keyTerm)];
     }
 
-    /** Calls {@code visitor} with the partition and the row of a key, if a member wrote the key. */
-    void visitKey(int shardId, String key, ObjIntConsumer<Partition> visitor) {
-        long serviceHash = context.getServiceHash(shardId);
-        long keyTerm = ByteSlice.computeHash(serviceHash, key);
-        Partition partition = find(keyTerm);
-        if (partition != null) {
-            int keyRow = partition.table.findKey(keyTerm, serviceHash, key.getBytes(StandardCharsets.UTF_8));
-            if (keyRow != NameTable.NOT_FOUND) {
-                visitor.accept(partition, keyRow);
-            }
-        }
-    }
-
     long getFirstOffset() {
         long firstOffset = FieldQueue.EMPTY;
         for (Partition partition : partitions) {
@@ -98,6 +82,16 @@ final class Partitions {
             active.get(task).addWrites(buffers, getTaskWork(active.size()));
         });
         return stepCount + finishPhase(active);
+    }
+
+    /** Queues the fields of one page of the tail, which has one element for each partition index. */
+    void addTail(TailAccesses[] accesses, long estimatedWork) {
+        workers.runTasks(COUNT, estimatedWork, index -> {
+            Partition partition = partitionsByIndex[index];
+            if (partition != null) {
+                partition.addTail(accesses[index]);
+            }
+        });
     }
 
     /** Runs one phase of the sweep, and adds the members that it finds. Returns the work done. */
@@ -191,7 +185,7 @@ final class Partitions {
         workers.runTasks(gaps.size(), pageRecords, task -> {
             summaries[task] = new CounterSummary();
             pages[task] = loaders.get(task).summarizeRecords(name, gaps.get(task), pageRecords, summaries[task]);
-            loaders.get(task).replaceReader();
+            loaders.get(task).reader.clearCache();
         });
         long work = 0;
         for (int task = gaps.size() - 1; task >= 0; task--) {
@@ -226,12 +220,13 @@ final class Partitions {
                 block.toOffset = end == offsets.size() ? toOffset : offsets.getLong(end);
                 for (int index = start; index < end; index++) {
                     loaders.get(task).reader.prefetchFrom(offsets, index);
-                    loaders.get(task).loadRecord(timeline.name, offsets.getLong(index), false, block);
+                    loaders.get(task)
+                            .loadRecord(timeline.name, offsets.getLong(index), timeline.lastTaintOffset, false, block);
                 }
                 blocks[blockIndex] = block;
             }
             loaders.get(task).clearLargeRecords();
-            loaders.get(task).replaceReader();
+            loaders.get(task).reader.clearCache();
         });
         partition.insertBlocks(timeline, Arrays.asList(blocks), offsets.size());
         return offsets.size();

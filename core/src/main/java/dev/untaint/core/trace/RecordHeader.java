@@ -4,7 +4,7 @@ import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.record.RecordView;
 
 /** What a fold needs of a record besides its key and operations. Unlike a {@link RecordView}, it outlives a read. */
-record RecordHeader(int shardId, long position, long requestId, int epoch, boolean step, boolean compensated) {
+record RecordHeader(int shardId, long position, long requestId, int epoch, boolean compensated) {
     /** {@code record} must be the last one that {@code reader} returned. */
     static RecordHeader copyFrom(HistoryReader reader, RecordView record) {
         return new RecordHeader(
@@ -12,7 +12,6 @@ record RecordHeader(int shardId, long position, long requestId, int epoch, boole
                 reader.getPosition(),
                 record.getRequestId(),
                 record.getEpoch(),
-                record.isStep(),
                 record.isCompensated());
     }
 }

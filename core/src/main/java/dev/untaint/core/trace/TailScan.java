@@ -1,62 +1,72 @@
 package dev.untaint.core.trace;
 
-import dev.untaint.core.record.StoredRecord;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
- * Moves the end offset forward. It scans the new records, which costs less than a lookup for each member and field.
- * Only the tracer's thread calls it, when no member is pending.
+ * Moves the end offset forward. It scans the new records without decoding them, which costs less than a lookup for each
+ * member and field. Only the tracer's thread calls it, when no member is pending.
  */
 final class TailScan {
     private static final int MAX_PAGE_RECORDS = 8_192;
+    /** Bounds the memory of a page's {@link TailAccesses}, which is outside the budget. */
+    private static final int MAX_PAGE_OPS = 16 * MAX_PAGE_RECORDS;
+    /** Queueing the fields of this many operations costs about one unit of work. */
+    private static final int OPS_PER_UNIT = 16;
 
     private final TraceContext context;
     private final Partitions partitions;
     private final MemberLoader memberLoader;
     private final MarkedSearch markedSearch;
+    private final HistoryReader reader;
+    private final LongArrayList offsets = new LongArrayList();
     private final LongArrayList memberStepOffsets = new LongArrayList();
-    private int recordCount;
-    private long nextOffset;
 
     TailScan(TraceContext context, Partitions partitions, MemberLoader memberLoader, MarkedSearch markedSearch) {
         this.context = context;
         this.partitions = partitions;
         this.memberLoader = memberLoader;
         this.markedSearch = markedSearch;
+        this.reader = context.history.createReader();
     }
 
     /** Scans the next records before {@code toOffset}. Returns the work done. */
     long scanPage(long toOffset) {
-        recordCount = 0;
-        context.history.scan(context.endOffset, toOffset, stored -> {
-            visitRecord(stored);
-            nextOffset = stored.offset() + 1;
-            return ++recordCount < MAX_PAGE_RECORDS;
-        });
-        context.endOffset = recordCount < MAX_PAGE_RECORDS ? toOffset : nextOffset;
+        offsets.clear();
+        reader.findRecords(context.endOffset, toOffset, MAX_PAGE_RECORDS + 1, offsets);
+        TailAccesses[] accesses = new TailAccesses[Partitions.COUNT];
+        Arrays.setAll(accesses, _ -> new TailAccesses());
+        int recordCount = 0;
+        long opCount = 0;
+        while (recordCount < Math.min(offsets.size(), MAX_PAGE_RECORDS) && opCount < MAX_PAGE_OPS) {
+            opCount += scanRecord(offsets.getLong(recordCount++), accesses);
+        }
+        reader.clearCache();
+        context.endOffset = recordCount < offsets.size() ? offsets.getLong(recordCount) : toOffset;
+        partitions.addTail(accesses, opCount / OPS_PER_UNIT);
         markedSearch.addMembers();
-        long work = 2L * recordCount + 1 + memberLoader.loadSteps(memberStepOffsets);
+        long work = recordCount + 1 + memberLoader.loadSteps(memberStepOffsets);
         memberStepOffsets.clear();
         return work;
     }
 
-    private void visitRecord(StoredRecord stored) {
-        if (stored.record() instanceof StreamRecord.Step step) {
-            markedSearch.checkStep(step, stored.offset());
-            if (context.members.contains(step.request().id())) {
-                memberStepOffsets.add(stored.offset());
-            }
-            partitions.visitKey(
-                    stored.shardId(),
-                    step.key(),
-                    (partition, keyRow) -> partition.addTailStep(keyRow, stored.offset(), step.ops()));
-        } else if (stored.record() instanceof StreamRecord.Compensated compensated) {
-            partitions.visitKey(
-                    stored.shardId(),
-                    compensated.key(),
-                    (partition, keyRow) ->
-                            partition.addTailCompensation(keyRow, stored.offset(), compensated.changes()));
+    /** Returns the number of the record's operations. */
+    private int scanRecord(long offset, TailAccesses[] accesses) {
+        RecordView record = reader.read(offset);
+        if (record == null || !(record.isStep() || record.isCompensated())) {
+            return 0;
         }
+        if (record.isStep()) {
+            markedSearch.checkStep(record, offset);
+            if (context.members.contains(record.getRequestId())) {
+                memberStepOffsets.add(offset);
+            }
+        }
+        long keyTerm = Terms.ofKey(context.getServiceHash(reader.getShardId()), record.getKey());
+        accesses[Partitions.getIndex(keyTerm)].addRecord(offset, keyTerm, record);
+        return record.getOpCount();
     }
 }

@@ -18,6 +18,8 @@ final class Timeline {
     final FieldName name;
     final List<EventBlock> blocks = new ArrayList<>(1);
     int resumeIndex;
+    /** The offset of the last write of a loaded member. */
+    long lastTaintOffset;
     /** The field's feed has the surviving operations before this offset, or 0 if it needs a whole compensation. */
     long sentEndOffset;
 
@@ -25,13 +27,15 @@ final class Timeline {
     private long recordCount;
     private long allocatedBytes;
 
-    Timeline(FieldName name, long startOffset) {
+    Timeline(FieldName name, long startOffset, long lastTaintOffset) {
         this.name = name;
+        this.lastTaintOffset = lastTaintOffset;
         this.startOffset = startOffset;
     }
 
     /** Skips the member's step at {@code offset}, and extends the timeline back to {@code cleanOffset}. */
     void removeStep(long offset, long cleanOffset) {
+        lastTaintOffset = Math.max(lastTaintOffset, offset);
         if (cleanOffset < startOffset) {
             startOffset = cleanOffset;
             resumeIndex = 0;
@@ -119,7 +123,7 @@ final class Timeline {
                 block = new EventBlock(offset, Math.min(offsets.size() - index, blockEvents));
                 blocks.add(blockIndex++, block);
             }
-            loader.loadRecord(name, offset, false, block);
+            loader.loadRecord(name, offset, lastTaintOffset, false, block);
         }
         closeBlock(block, toOffset);
         recordCount += offsets.size();

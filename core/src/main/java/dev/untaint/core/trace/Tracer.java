@@ -20,8 +20,8 @@ import java.util.List;
  * <ol>
  *   <li>{@link MarkedSearch} finds the marked requests.
  *   <li>{@link MemberLoader} reads the steps of new members, and registers the fields that they wrote.
- *   <li>{@link Partitions} folds those fields in about time order, and finds the requests that observe a difference.
- *   <li>{@link TailScan} moves the end offset forward.
+ *   <li>{@link TailScan} moves the end offset forward. A field is then folded once for the whole tail.
+ *   <li>{@link Partitions} folds the fields in about time order, and finds the requests that observe a difference.
  * </ol>
  *
  * <p>So a request joins only after all known members' writes are left out, and only if it does not match the selector.
@@ -152,7 +152,7 @@ public final class Tracer {
         if (memberLoader.hasDeferredEffects()) {
             return memberLoader.loadDeferredEffects();
         }
-        if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
+        if (!receivedBatches.isEmpty()) {
             MemberBatch batch = receivedBatches.removeFirst();
             context.members.addReceived(batch);
             return batch.size() / 4L + 1;
@@ -160,10 +160,10 @@ public final class Tracer {
         if (getLoadableCount() > 0) {
             return memberLoader.loadMembers(context.members.takePending(batchSize));
         }
-        if (partitions.getFirstOffset() != FieldQueue.EMPTY) {
-            return partitions.sweep(ACCEPTED_PER_THREAD * workers.getParallelism());
+        if (context.endOffset < endOffset) {
+            return tailScan.scanPage(endOffset);
         }
-        return tailScan.scanPage(endOffset);
+        return partitions.sweep(ACCEPTED_PER_THREAD * workers.getParallelism());
     }
 
     private List<TraceOutput.Chunk> createChunks(TraceInput input, boolean idle) {

@@ -108,6 +108,22 @@ class TracerScalingTest {
     }
 
     @Test
+    void longTailLooksUpEachFieldOnce() {
+        int keyCount = 4_000;
+        int recordCount = 10 * keyCount;
+        repeat(keyCount, key -> cluster.runRequest(ATTACKER, 0, "key" + key, step -> step.add("total", 1)));
+        TestRun run = TestRun.traceAttacker(cluster);
+        repeat(
+                recordCount,
+                index -> cluster.runRequest(USER, 0, "key" + index % keyCount, step -> step.add("total", 1)));
+        run.accessCount.set(0);
+
+        assertThat(run.runRound().findCleanValue(0, "key0", "total")).isEqualTo(new Value.Int(10));
+        // Each record is scanned and read, and each field is looked up in two indexes.
+        assertThat(run.accessCount).hasValueLessThan(2L * recordCount + 3L * keyCount);
+    }
+
+    @Test
     void hotConfigurationTaintsItsReadersInBoundedCalls() {
         cluster.runRequest(ATTACKER, 0, "configuration", step -> step.set("limit", 0));
         repeat(50_000, index -> {
