@@ -2,6 +2,7 @@ package dev.untaint.transport;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connection extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-    /** A connection gets a ring after this many call messages, so a quiet one takes no shared memory. */
-    private static final int CALL_MESSAGES_BEFORE_RING = 32;
+    /** A connection gets a ring after this many messages that could use one, so a quiet one takes no memory. */
+    private static final int MESSAGES_BEFORE_RING = 32;
 
     private final Transport transport;
     private final Channel channel;
@@ -38,7 +39,7 @@ final class Connection extends ByteToMessageDecoder {
     private int silentMillis;
     private int idleMillis;
     private long lastUseSequence;
-    private long callMessageCount;
+    private long unorderedMessageCount;
     private InboundRings.@Nullable Ring inboundRing;
     private @Nullable OutboundRing outboundRing;
 
@@ -47,6 +48,11 @@ final class Connection extends ByteToMessageDecoder {
         this.transport = transport;
         this.channel = channel;
         this.peer = peer;
+    }
+
+    /** A ring's messages and the socket's overtake each other. That would make a group drop an append. */
+    static boolean canUseRing(Message message) {
+        return message instanceof CallMessage || message instanceof StreamMessage.AppendAck;
     }
 
     boolean isOpen() {
@@ -202,8 +208,8 @@ final class Connection extends ByteToMessageDecoder {
         switch (type) {
             case HANDSHAKE -> handleHandshake(Handshake.decode(payload));
             case MESSAGE -> {
-                if (deliverMessage(ByteBufUtil.getBytes(payload)) instanceof CallMessage
-                        && ++callMessageCount == CALL_MESSAGES_BEFORE_RING) {
+                if (canUseRing(deliverMessage(ByteBufUtil.getBytes(payload)))
+                        && ++unorderedMessageCount == MESSAGES_BEFORE_RING) {
                     offerRing();
                 }
             }

@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The rings in shared memory from which a shard reads call messages, so that neither it nor a sender on the same host
- * makes a system call: see journal/shared-memory.md. Confined to the event loop.
+ * The rings in shared memory from which a shard reads call messages and acknowledgements, so that neither it nor a
+ * sender on the same host makes a system call: see journal/shared-memory.md. Confined to the event loop.
  *
  * <p>A ring belongs to one connection, which still detects failures, wakes a blocked reader, and carries the messages
  * that do not fit. Connections beyond {@link ReadyFlags#RING_COUNT} get no ring.

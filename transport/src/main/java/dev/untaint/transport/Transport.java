@@ -5,7 +5,6 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
-import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.DomainSocketAddress;
@@ -107,7 +106,7 @@ public final class Transport implements Network, AutoCloseable {
                     options.maxMessageBytes());
         } else {
             Peer peer = getPeer(receiverNodeId);
-            if ((message instanceof CallMessage && peer.tryWriteToRing(payload.getArray(), payload.size()))
+            if ((Connection.canUseRing(message) && peer.tryWriteToRing(payload.getArray(), payload.size()))
                     || peer.enqueue(payload.getArray(), payload.size())) {
                 return;
             }

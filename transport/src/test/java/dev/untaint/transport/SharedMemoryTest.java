@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Call messages through the rings in shared memory. */
+/** Call messages and acknowledgements through the rings in shared memory. */
 class SharedMemoryTest extends TransportTestBase {
     @Test
     void deliversEachCallMessageOnceThroughRingAndSocket() {
@@ -77,14 +78,27 @@ class SharedMemoryTest extends TransportTestBase {
         }
     }
 
-    /** Returns nodes 0 and 1, once node 0 has mapped a ring of node 1 and so deleted the ring's file. */
+    @Test
+    void createsRingForAcknowledgements() {
+        List<TestNode> nodes = startNodesWithRing((sender, sequence) -> sender.sendAck(1, sequence));
+
+        nodes.get(0).sendAck(1, 100);
+
+        await().untilAsserted(() -> assertThat(nodes.get(1).receivedIds).containsExactly(100L));
+    }
+
     private List<TestNode> startNodesWithRing() {
+        return startNodesWithRing((sender, id) -> sender.sendCall(1, id, 0));
+    }
+
+    /** Returns nodes 0 and 1, once node 0 has mapped a ring of node 1 and so deleted the ring's file. */
+    private List<TestNode> startNodesWithRing(ObjLongConsumer<TestNode> sendMessage) {
         Settings settings = Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true));
         cluster = createCluster("cluster-" + ports[0], ports, settings);
         TestNode sender = startNode(0, TransportOptions.DEFAULT);
         TestNode receiver = startNode(1, TransportOptions.DEFAULT);
         for (long id = 0; id < 100; id++) {
-            sender.sendCall(1, id, 0);
+            sendMessage.accept(sender, id);
         }
         await().until(() -> receiver.receivedIds.size() == 100 && countSharedFiles() == 1);
         receiver.receivedIds.clear();

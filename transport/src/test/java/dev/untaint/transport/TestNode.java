@@ -3,6 +3,7 @@ package dev.untaint.transport;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage.AppendAck;
 import dev.untaint.core.message.StreamMessage.Fetch;
 import dev.untaint.core.record.TraceId;
 import java.util.Queue;
@@ -30,6 +31,10 @@ final class TestNode implements TransportListener {
         loop.execute(() -> transport.send(nodeId, call));
     }
 
+    void sendAck(int nodeId, long sequence) {
+        loop.execute(() -> transport.send(nodeId, new AppendAck(1, 1, sequence, 0)));
+    }
+
     int getConnectionCount() {
         return loop.call(transport.getConnections()::getCount);
     }
@@ -45,6 +50,8 @@ final class TestNode implements TransportListener {
             receivedIds.add(fetch.fetchId());
         } else if (message instanceof CallMessage.Forward call) {
             receivedIds.add(call.callId());
+        } else if (message instanceof AppendAck ack) {
+            receivedIds.add(ack.sequence());
         }
     }
 
