@@ -1,7 +1,6 @@
 package dev.untaint.core.codec;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,7 @@ final class SealedCodec implements Codec<Object> {
     private record Variant(int tag, Codec<Object> codec) {}
 
     private final Class<?> type;
-    private final Map<Class<?>, Variant> variantsByClass = new HashMap<>();
+    private final IdentityHashMap<Class<?>, Variant> variantsByClass = new IdentityHashMap<>(4);
     private final @Nullable Variant[] variantsByTag = new Variant[256];
 
     SealedCodec(Class<?> type) {

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The encoding of {@link StreamRecord.QueryBatch#compressedReads}: one zstd frame of a version, a count and columns.
@@ -40,15 +41,17 @@ public final class QueryReads {
 
     private QueryReads() {}
 
-    /** Collects reads as columns of bytes, so that no object outlives its step. Not thread-safe. */
+    /**
+     * Collects reads as bytes, so that no object outlives its step. They are rows until {@link #compress}, because each
+     * column would cost a step two cache misses. Not thread-safe.
+     */
     public static final class Builder {
-        private final ByteWriter times = new ByteWriter();
-        private final ByteWriter shards = new ByteWriter();
-        private final ByteWriter sequences = new ByteWriter();
-        private final ByteWriter epochs = new ByteWriter();
-        private final ByteWriter keyVersions = new ByteWriter();
-        private final ByteWriter principals = new ByteWriter();
-        private final ByteWriter keys = new ByteWriter();
+        /** A row has time, shard, sequence, epoch and key version, and then principal and key. */
+        private static final int NUMBER_COLUMN_COUNT = 5;
+
+        private static final int STRING_COLUMN_COUNT = 2;
+
+        private final ByteWriter rows = new ByteWriter();
         private final ByteWriter ops = new ByteWriter();
         private long previousTime;
         private long previousEpoch;
@@ -61,13 +64,13 @@ public final class QueryReads {
 
         public void add(QueryRead read) {
             long time = read.requestId() >>> ID_SUFFIX_BITS;
-            times.writeSigned(time - previousTime);
-            shards.writeUnsigned((read.requestId() & ((1 << ID_SUFFIX_BITS) - 1)) >>> SEQUENCE_BITS);
-            sequences.writeUnsigned(read.requestId() & ((1 << SEQUENCE_BITS) - 1));
-            epochs.writeSigned(read.epoch() - previousEpoch);
-            keyVersions.writeSigned(read.keyVersion() - previousKeyVersion);
-            principals.writeString(read.principal());
-            keys.writeString(read.key());
+            rows.writeSigned(time - previousTime);
+            rows.writeUnsigned((read.requestId() & ((1 << ID_SUFFIX_BITS) - 1)) >>> SEQUENCE_BITS);
+            rows.writeUnsigned(read.requestId() & ((1 << SEQUENCE_BITS) - 1));
+            rows.writeSigned(read.epoch() - previousEpoch);
+            rows.writeSigned(read.keyVersion() - previousKeyVersion);
+            rows.writeString(read.principal());
+            rows.writeString(read.key());
             OPS_CODEC.write(ops, read.ops());
             previousTime = time;
             previousEpoch = read.epoch();
@@ -77,19 +80,37 @@ public final class QueryReads {
 
         /** Codes every value as new: zstd finds the repetitions for less CPU time than a dictionary. */
         public byte[] compress() {
-            ByteWriter output = new ByteWriter(principals.size() + keys.size() + ops.size() + readCount * 16);
+            List<ByteWriter> numbers = createColumns(NUMBER_COLUMN_COUNT, 2 * readCount);
+            List<ByteWriter> strings = createColumns(STRING_COLUMN_COUNT, rows.size() / 2);
+            for (ByteReader row = new ByteReader(rows.getArray(), 0, rows.size()); row.hasRemaining(); ) {
+                for (ByteWriter column : numbers) {
+                    column.writeUnsigned(row.readUnsigned());
+                }
+                for (ByteWriter column : strings) {
+                    int start = row.getPosition();
+                    row.skipBytes();
+                    column.writeRaw(rows.getArray(), start, row.getPosition() - start);
+                }
+            }
+            ByteWriter output = new ByteWriter(rows.size() + ops.size() + readCount * 4);
             output.writeByte(FORMAT_VERSION);
             output.writeUnsigned(readCount);
-            for (ByteWriter column : List.of(times, shards, sequences, epochs, keyVersions)) {
+            for (ByteWriter column : numbers) {
                 output.writeRaw(column.getArray(), 0, column.size());
             }
             byte[] newValueCodes = new byte[readCount];
-            for (ByteWriter column : List.of(principals, keys, ops)) {
+            for (ByteWriter column : List.of(strings.get(0), strings.get(1), ops)) {
                 output.writeRaw(newValueCodes, 0, readCount);
                 output.writeRaw(column.getArray(), 0, column.size());
             }
             byte[] frame = Zstd.compress(output.toByteArray(), COMPRESSION_LEVEL);
             return output.size() <= getMaxDecodedBytes(frame) ? frame : padFrame(frame, output.size() / MAX_EXPANSION);
+        }
+
+        private static List<ByteWriter> createColumns(int count, int capacityBytes) {
+            return Stream.generate(() -> new ByteWriter(capacityBytes))
+                    .limit(count)
+                    .toList();
         }
     }
 
