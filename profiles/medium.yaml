@@ -6,7 +6,8 @@ cluster:
   default_shards: 1
   shards: {gateway: 3, catalog: 2, ledger: 2}
   # The first touch of memory is slow on virtual machines, and would lengthen collections to hundreds of milliseconds.
-  service_jvm_options: [-Xms256m, -Xmn48m, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:CICompilerCount=2]
+  service_jvm_options: [-Xms256m, -Xmn48m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages,
+    -XX:CICompilerCount=2]
   log_jvm_options: [-Xms2g, -Xmx2g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
 population:
   sellers: 700

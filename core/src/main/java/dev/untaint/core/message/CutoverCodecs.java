@@ -2,6 +2,8 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
 
 /** The messages and records that a shard and its log group first use while commands are held. */
 public final class CutoverCodecs {
@@ -10,6 +12,10 @@ public final class CutoverCodecs {
     /** See {@link Codecs#generateCodecs}. */
     public static void generateCodecs() {
         Codecs.generateCodecs(
+                StreamMessage.Feed.class,
+                StreamMessage.FeedChunk.class,
+                FeedItem.Compensation.class,
+                Value.Absent.class,
                 StreamMessage.Commit.class,
                 StreamMessage.RecentMembers.class,
                 StreamMessage.Lookup.class,

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One field of a {@link KeyState}. An integer is stored in place, so writing one leaves no object for the collector to
- * copy: see journal/collection-pauses.md.
+ * copy: see journal/tail-latency.md.
  */
 final class CachedField {
     private static final int OVERHEAD_BYTES = 130;

@@ -6,6 +6,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,10 @@ final class RepairWarmUp {
                         EffectResolver.class,
                         EncodedCompensations.class,
                         FeedItem.class,
+                        // The staged keys may be the first that need its tree nodes.
+                        HashMap.class,
                         Op.class,
+                        RepairWork.class,
                         StreamRecord.class,
                         Value.class)
                 .flatMap(host -> Arrays.stream(host.getNestMembers()))

@@ -130,8 +130,16 @@ final class StagedFeed {
     /** Returns whether {@code reads} of {@code key} observe a field that has a compensation. */
     boolean isObserved(String key, List<Op> reads) {
         Map<String, Compensation> fields = getCompensations(key);
-        return !fields.isEmpty()
-                && reads.stream().anyMatch(read -> !(read instanceof Op.FieldOp op) || fields.containsKey(op.field()));
+        if (fields.isEmpty()) {
+            return false;
+        }
+        // Linking a lambda here would deoptimize every step at the start of the first repair.
+        for (Op read : reads) {
+            if (!(read instanceof Op.FieldOp op) || fields.containsKey(op.field())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasCompensations() {
