@@ -69,9 +69,50 @@ At 45,000 requests/s, a commit with turns of up to 3 ms used 46 µs per call and
 
 **An unexplained stall.** In 5 of the last 12 runs, all with changed options, both p99 figures were 400-700 ms, and the shards used about 20
 more core-seconds than their threads did in the rest of the window. We first blamed the compile thresholds, but two of the runs had the default ones.
-In all five, compilation had nearly ended. We suspect that the benchmark's request for the counters deoptimizes the shards, and did not confirm it.
+In all five, compilation had nearly ended. We then suspected the benchmark's request for the counters. [The cause](tail-latency.md) was another.
 
 Not tried: a cheaper refusal under overload, and fewer packets between machines other than by longer turns.
+
+## The gap to `--no-tracking`
+
+After the second round, tracking cost 1.32 times the baseline, against a target of 1.12. This section's machine was slower: 60.5 µs per call
+with tracking and 56.5 without, at 30,500 requests/s and without compilation. Options were switched on a running cluster, in unverified windows of
+3.5 s, with CPU time by thread. With tracking the loops take longer turns, which hides a part of the gap: at a fixed 2 ms it was 65.2 against 58.2.
+
+| part, µs per call | tracking | baseline | source |
+|---|---|---|---|
+| query records: encoding, and compression in the background | 1.3-2.0 | 0 | windows without them |
+| the rest of the shards' loops: read records, more appends, confirmations | about 2.5 more | | profile |
+| log nodes' loops: indexing 0.7, and more appends | 3.6 | 2.6 | threads, profile |
+| sealing and merging | 0.7-4.1, in bursts on all replicas at once | 0.3 | threads |
+| Raft | 9.5 | 10.3 | threads |
+
+So the gap is four parts of 1 to 2.5 µs, and no method has more than 0.5 of it. The largest are cache misses: a memtable's bucket, and a column's end.
+
+| attempt | effect | kept |
+|---|---|---|
+| Acknowledgements through the shard's [ring](shared-memory.md) | 1.6 µs less in the shards' loops, and 0.3 in the log nodes'; four alternations | yes |
+| Query reads as rows, transposed in the background; an identity map for codecs | Their cost in the loop went from 1.4 to about 0.6 µs, in two alternations, which is near the noise. | yes |
+| 1 or 4 unspaced appends in flight, instead of 2 | No change in CPU. | no |
+| Raft turns 1 or 3 ms apart, instead of 2 | Raft 10.4 and 8.8 µs instead of 9.6; latency within the noise | no |
+| Log nodes' loops paced at 1 ms | 0.6 µs less, and a command p50 of 67 instead of 58 ms | no |
+| Appends through a ring | Not built: the unpaced leader needs a wake-up on the socket anyway, and appends must stay in order. | |
+
+The profile also showed a price of the [trap limits](hold.md): C2 then does not inline the allocation of a capturing lambda, which costs 2.2 µs
+per call with or without tracking. Replacing a dozen lambdas by classes was not tried.
+
+**Latency.** Tracking adds [one commit](overlapped-reads.md) and its confirmation to a command, so 5 ms needs a commit of less than that. Under this
+load it takes 7 ms, although the disk needs about 0.4. These are the means of 114,000 appends:
+
+| stage | ms |
+|---|---|
+| a batch's first record waits for the end of the turn, or for a free append | 1.1 |
+| to the leader, and from its acknowledgement to the shard's next turn | 1.8 |
+| the wait for the next entry, and the delivery of the committed one | 2.1 |
+| submitting the entry | 0.2 |
+| the request to the follower, with its fsync and three hand-offs | 1.8 |
+
+Every hand-off waits about 0.15 ms for a core. Turns of 1 ms shorten the first two rows, but cost 4 to 7 µs per call, and did not lower the p99.
 
 ## A step with 100,000 fields
 

@@ -69,7 +69,7 @@ Within one run, the generated services' shards, which have equal load, got diffe
 ## What failed, or remains
 
 - **Throughput still falls to 20 to 60% for about 400 ms** when the sweep starts, on a machine without spare cores. Every shard then compiles the
-  sweep: 4,000 to 5,000 compilations in all. Staggering the small sweeps, or a lower priority for the compiler's threads, is untried.
+  sweep: 4,000 to 5,000 compilations in all. [A lower priority](tail-latency.md) for the compiler's threads did not help.
 - **Pre-touching a G1 heap that can grow** made pauses of 826 and 1,013 ms in D and E. The profiles fix the log nodes' heaps.
 - **Key reservations lengthen the fence.** A step that waits for confirmations counts as running, so shards reach the fence one commit later.
 - Activating before the group has logged the decision would save 10 to 20 ms. A successor could then accept an activation record of an epoch that it
