@@ -1,6 +1,7 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.repair.MemberBatch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,16 +12,16 @@ import java.util.List;
  */
 final class Members {
     private final RequestSet set = new RequestSet();
-    private final PendingMembers pending = new PendingMembers();
+    private final LongArrayList pendingIds = new LongArrayList();
     private final Candidates found = new Candidates();
     private final List<MemberBatch> received = new ArrayList<>();
+    private int pendingStart;
     private long count;
     private long markedCount;
     private long minId = Long.MAX_VALUE;
-    private long maxId;
 
     boolean contains(long requestId) {
-        return requestId <= maxId && set.contains(requestId);
+        return set.contains(requestId);
     }
 
     /** Adds what this tracer found, and clears {@code candidates}. */
@@ -52,12 +53,20 @@ final class Members {
     }
 
     int getPendingCount() {
-        return pending.size();
+        return pendingIds.size() - pendingStart;
     }
 
     /** Removes up to {@code maxCount} pending members, and returns their ids in increasing order. */
     long[] takePending(int maxCount) {
-        return pending.removeOldest(maxCount);
+        int end = pendingStart + Math.min(maxCount, getPendingCount());
+        long[] ids = Arrays.copyOfRange(pendingIds.elements(), pendingStart, end);
+        pendingStart = end;
+        if (pendingStart >= getPendingCount()) {
+            pendingIds.removeElements(0, pendingStart);
+            pendingStart = 0;
+        }
+        Arrays.sort(ids);
+        return ids;
     }
 
     /** Returns the members that this tracer has found since the last call. */
@@ -94,11 +103,10 @@ final class Members {
         if (!set.add(requestId)) {
             return false;
         }
-        pending.add(requestId);
+        pendingIds.add(requestId);
         count++;
         markedCount += cause == MemberBatch.MARKED ? 1 : 0;
         minId = Math.min(minId, requestId);
-        maxId = Math.max(maxId, requestId);
         return true;
     }
 }

@@ -152,7 +152,7 @@ public final class Tracer {
         if (memberLoader.hasDeferredEffects()) {
             return memberLoader.loadDeferredEffects();
         }
-        if (!receivedBatches.isEmpty()) {
+        if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
             MemberBatch batch = receivedBatches.removeFirst();
             context.members.addReceived(batch);
             return batch.size() / 4L + 1;
