@@ -207,22 +207,18 @@ final class EventBlock {
         invalidate();
     }
 
-    boolean hasWriteFrom(int start) {
-        for (int index = start; index < size; index++) {
-            if (!getKind(index).isRead()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Gives {@code removalEpoch} to the step that was just added, whose first event is at {@code start}. */
-    void removeLastStep(int start, int removalEpoch, boolean keepsReads) {
+    /** Finds the removal epochs of the events from {@code start}, which were just added as surviving. */
+    void setRemovalEpochs(int start, boolean keepsRemovedReads, TraceContext context) {
         int end = size;
         size = start;
         for (int index = start; index < end; index++) {
-            if (keepsReads || !getKind(index).isRead()) {
-                events[size * STRIDE + OPERAND] = getOperand(index);
+            int removalEpoch = getKind(index) == Kind.COMPENSATION
+                    ? FoldState.SURVIVES
+                    : context.findRemovalEpoch(getRequestId(index), getOffset(index));
+            if (removalEpoch == FoldState.SURVIVES
+                    || keepsRemovedReads
+                    || !getKind(index).isRead()) {
+                System.arraycopy(events, index * STRIDE, events, size * STRIDE, STRIDE);
                 setHeader(size++, (int) events[index * STRIDE + HEADER] & 0xFF, removalEpoch);
             }
         }

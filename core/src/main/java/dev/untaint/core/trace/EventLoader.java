@@ -2,7 +2,6 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
@@ -18,6 +17,9 @@ final class EventLoader {
 
     /** Its cache is outside the memory budget, so a task clears it when it ends. */
     final HistoryReader reader;
+
+    /** The sum of what was loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
+    int touchedSum;
 
     private final TraceContext context;
     private final LargeRecordCache largeRecords = new LargeRecordCache();
@@ -77,24 +79,32 @@ final class EventLoader {
         return matches ? record : null;
     }
 
-    /**
-     * Appends the events of the record at {@code offset}. Removed requests' reads are optional.
-     *
-     * @param lastTaintOffset a write after it is not looked up among the members. If its request is or becomes one,
-     *     loading that member removes the step.
-     */
-    void loadRecord(FieldName name, long offset, long lastTaintOffset, boolean includesRemovedReads, EventBlock block) {
+    /** Appends the events of the record at {@code offset}, with the reads of removed requests. */
+    void loadRecord(FieldName name, long offset, EventBlock block) {
         int start = block.size();
-        long requestId = addEvents(name, offset, block);
-        if (requestId == Ids.NONE || block.size() == start) {
-            return;
+        addEvents(name, offset, block);
+        block.setRemovalEpochs(start, true, context);
+    }
+
+    /**
+     * Appends the events of up to {@link HistoryReader#PREFETCH_COUNT} records from a range of {@code offsets}, without
+     * the reads of removed requests. It stops early if the block is oversized.
+     *
+     * @return the index of the first record that it has not loaded, which is after {@code fromIndex}
+     */
+    int loadRecords(FieldName name, LongArrayList offsets, int fromIndex, int toIndex, EventBlock block) {
+        int endIndex = Math.min(toIndex, fromIndex + HistoryReader.PREFETCH_COUNT);
+        int start = block.size();
+        int index = fromIndex;
+        do {
+            reader.prefetchFrom(offsets, index);
+            addEvents(name, offsets.getLong(index++), block);
+        } while (index < endIndex && !block.isOversized());
+        for (int event = start; event < block.size(); event++) {
+            touchedSum += context.members.touchSlot(block.getRequestId(event));
         }
-        int removalEpoch = offset > lastTaintOffset && block.hasWriteFrom(start)
-                ? context.earlierClosures.findRemovalEpoch(requestId, offset)
-                : context.findRemovalEpoch(requestId, offset);
-        if (removalEpoch != FoldState.SURVIVES) {
-            block.removeLastStep(start, removalEpoch, includesRemovedReads);
-        }
+        block.setRemovalEpochs(start, false, context);
+        return index;
     }
 
     /** Adds up to {@code maxCount} records from the start of {@code gap}. It stops once the field is no counter. */
@@ -135,21 +145,25 @@ final class EventLoader {
         return largeRecords.getAllocatedBytes();
     }
 
-    /** Adds a record's events as surviving. Returns its request, or {@link Ids#NONE} if it is no step of the key. */
-    private long addEvents(FieldName name, long offset, EventBlock block) {
+    /** Adds a record's events as surviving. */
+    private void addEvents(FieldName name, long offset, EventBlock block) {
         LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
         if (cached != null) {
             boolean matches = Arrays.equals(cached.key, name.key)
                     && context.getServiceHash(cached.header.shardId()) == name.serviceHash;
-            return matches ? addCachedEvents(name, offset, cached, block) : Ids.NONE;
+            if (matches) {
+                addCachedEvents(name, offset, cached, block);
+            }
+            return;
         }
         RecordView record = readKeyRecord(name, offset);
         if (record == null) {
-            return Ids.NONE;
+            return;
         }
         RecordHeader header = RecordHeader.copyFrom(reader, record);
         if (record.getOpCount() >= LargeRecordCache.MIN_OP_COUNT) {
-            return addCachedEvents(name, offset, largeRecords.addEntry(offset, header, record), block);
+            addCachedEvents(name, offset, largeRecords.addEntry(offset, header, record), block);
+            return;
         }
         for (OpCursor op = record.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.GET_ALL
@@ -157,13 +171,11 @@ final class EventLoader {
                 block.addOp(offset, header, op);
             }
         }
-        return header.requestId();
     }
 
-    private static long addCachedEvents(FieldName name, long offset, LargeRecordCache.Entry record, EventBlock block) {
+    private static void addCachedEvents(FieldName name, long offset, LargeRecordCache.Entry record, EventBlock block) {
         List<Op> ops = new ArrayList<>();
         record.findOps(name.getField(), ops);
         ops.forEach(op -> block.addOp(offset, record.header, op));
-        return record.header.requestId();
     }
 }

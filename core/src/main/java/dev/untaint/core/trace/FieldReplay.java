@@ -42,7 +42,7 @@ final class FieldReplay implements AutoCloseable {
                     return state;
                 }
                 EventBlock record = new EventBlock(offset, 1);
-                loader.loadRecord(name, offset, Long.MAX_VALUE, true, record);
+                loader.loadRecord(name, offset, record);
                 allocation.growTo(loader.getAllocatedBytes());
                 if (record.size() > 0) {
                     FoldState before = state.copy();

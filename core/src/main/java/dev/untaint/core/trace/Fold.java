@@ -73,13 +73,18 @@ final class Fold {
     }
 
     /**
-     * Continues the fold of {@code timeline} to the end offset, or until it is untainted after members' last write.
+     * Continues the fold of {@code timeline} to the end offset, or until it is untainted after {@code lastTaintOffset}.
      *
      * @param acceptsAllScans ignores the horizon for get_alls, which would otherwise suspend every field of the key
      * @param stopsAtHorizon suspends before any block after the horizon, whose members are probably not known yet
      * @return {@link #COMPLETE}, or the offset at which the fold is suspended
      */
-    long advance(Timeline timeline, int timelineKeyRow, boolean acceptsAllScans, boolean stopsAtHorizon) {
+    long advance(
+            Timeline timeline,
+            int timelineKeyRow,
+            long lastTaintOffset,
+            boolean acceptsAllScans,
+            boolean stopsAtHorizon) {
         keyRow = timelineKeyRow;
         scanHorizonOffset = acceptsAllScans && horizonOffset != NO_HORIZON ? Long.MAX_VALUE : horizonOffset;
         needsParallelLoad = false;
@@ -88,7 +93,7 @@ final class Fold {
         while (true) {
             long offset = timeline.getResumeOffset();
             FoldState state = timeline.getResumeState();
-            if (offset >= context.endOffset || (offset > timeline.lastTaintOffset && !state.isTainted())) {
+            if (offset >= context.endOffset || (offset > lastTaintOffset && !state.isTainted())) {
                 return COMPLETE;
             }
             if (stopsAtHorizon && offset > horizonOffset) {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The closure so far. A new member is pending until its steps have been loaded. The tracer's thread changes this
- * between parallel phases, during which tasks only call {@link #contains}.
+ * between parallel phases, during which tasks only read.
  */
 final class Members {
     private final RequestSet set = new RequestSet();
@@ -22,6 +22,11 @@ final class Members {
 
     boolean contains(long requestId) {
         return set.contains(requestId);
+    }
+
+    /** See {@link RequestSet#touchSlot}. */
+    int touchSlot(long requestId) {
+        return set.touchSlot(requestId);
     }
 
     /** Adds what this tracer found, and clears {@code candidates}. */

@@ -215,13 +215,16 @@ final class Partition implements MemberWrites.Visitor {
         Timeline timeline = timelines.get(row);
         boolean isRetained = timeline != null;
         if (timeline == null) {
-            timeline = new Timeline(
-                    table.getName(row), table.get(row, Column.START_OFFSET), table.get(row, Column.LAST_TAINT_OFFSET));
+            timeline = new Timeline(table.getName(row), table.get(row, Column.START_OFFSET));
         }
         timelineBytes -= timeline.getAllocatedBytes();
         int keyRow = table.getKeyRow(row);
-        long suspendedOffset =
-                fold.advance(timeline, keyRow, table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS, isRetained);
+        long suspendedOffset = fold.advance(
+                timeline,
+                keyRow,
+                table.get(row, Column.LAST_TAINT_OFFSET),
+                table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
+                isRetained);
         if (!isRetained && shouldRetain(row, timeline)) {
             timelines.put(row, timeline);
             isRetained = true;

@@ -218,10 +218,8 @@ final class Partitions {
                 int end = Math.min(start + blockSize, offsets.size());
                 EventBlock block = new EventBlock(start == 0 ? fromOffset : offsets.getLong(start), end - start);
                 block.toOffset = end == offsets.size() ? toOffset : offsets.getLong(end);
-                for (int index = start; index < end; index++) {
-                    loaders.get(task).reader.prefetchFrom(offsets, index);
-                    loaders.get(task)
-                            .loadRecord(timeline.name, offsets.getLong(index), timeline.lastTaintOffset, false, block);
+                for (int index = start; index < end; ) {
+                    index = loaders.get(task).loadRecords(timeline.name, offsets, index, end, block);
                 }
                 blocks[blockIndex] = block;
             }

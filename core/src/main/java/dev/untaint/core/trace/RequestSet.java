@@ -1,6 +1,7 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.repair.MemberBatch;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -14,7 +15,19 @@ final class RequestSet {
     /** An estimate for ids that are dense in time, at the lowest load factor. */
     static final int BYTES_PER_ID = 11;
 
-    private final Long2ObjectOpenHashMap<IntOpenHashSet> buckets = new Long2ObjectOpenHashMap<>();
+    private static final class Bucket extends IntOpenHashSet {
+        private static final long serialVersionUID = 1;
+
+        Bucket() {
+            super(2);
+        }
+
+        int touchSlot(int value) {
+            return key[HashCommon.mix(value) & mask];
+        }
+    }
+
+    private final Long2ObjectOpenHashMap<Bucket> buckets = new Long2ObjectOpenHashMap<>();
 
     static RequestSet of(List<MemberBatch> batches) {
         RequestSet set = new RequestSet();
@@ -28,13 +41,18 @@ final class RequestSet {
 
     /** Returns false if the set already has {@code requestId}. */
     boolean add(long requestId) {
-        return buckets.computeIfAbsent(getBucket(requestId), _ -> new IntOpenHashSet(2))
-                .add((int) requestId);
+        return buckets.computeIfAbsent(getBucket(requestId), _ -> new Bucket()).add((int) requestId);
     }
 
     boolean contains(long requestId) {
         IntOpenHashSet bucket = buckets.get(getBucket(requestId));
         return bucket != null && bucket.contains((int) requestId);
+    }
+
+    /** Returns the slot at which a lookup of {@code requestId} starts. Its only use is to load a cache line. */
+    int touchSlot(long requestId) {
+        Bucket bucket = buckets.get(getBucket(requestId));
+        return bucket == null ? 0 : bucket.touchSlot((int) requestId);
     }
 
     private static long getBucket(long requestId) {

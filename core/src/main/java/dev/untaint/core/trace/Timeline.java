@@ -18,8 +18,6 @@ final class Timeline {
     final FieldName name;
     final List<EventBlock> blocks = new ArrayList<>(1);
     int resumeIndex;
-    /** The offset of the last write of a loaded member. */
-    long lastTaintOffset;
     /** The field's feed has the surviving operations before this offset, or 0 if it needs a whole compensation. */
     long sentEndOffset;
 
@@ -27,15 +25,13 @@ final class Timeline {
     private long recordCount;
     private long allocatedBytes;
 
-    Timeline(FieldName name, long startOffset, long lastTaintOffset) {
+    Timeline(FieldName name, long startOffset) {
         this.name = name;
-        this.lastTaintOffset = lastTaintOffset;
         this.startOffset = startOffset;
     }
 
     /** Skips the member's step at {@code offset}, and extends the timeline back to {@code cleanOffset}. */
     void removeStep(long offset, long cleanOffset) {
-        lastTaintOffset = Math.max(lastTaintOffset, offset);
         if (cleanOffset < startOffset) {
             startOffset = cleanOffset;
             resumeIndex = 0;
@@ -110,8 +106,7 @@ final class Timeline {
             block = new EventBlock(getResumeOffset(), Math.min(offsets.size(), blockEvents));
             blocks.add(blockIndex++, block);
         }
-        for (int index = 0; index < offsets.size(); index++) {
-            loader.reader.prefetchFrom(offsets, index);
+        for (int index = 0; index < offsets.size(); ) {
             long offset = offsets.getLong(index);
             if (block.isOversized()) {
                 closeBlock(block, offset);
@@ -123,7 +118,8 @@ final class Timeline {
                 block = new EventBlock(offset, Math.min(offsets.size() - index, blockEvents));
                 blocks.add(blockIndex++, block);
             }
-            loader.loadRecord(name, offset, lastTaintOffset, false, block);
+            int toIndex = Math.min(offsets.size(), index + blockEvents - block.size());
+            index = loader.loadRecords(name, offsets, index, toIndex, block);
         }
         closeBlock(block, toOffset);
         recordCount += offsets.size();
