@@ -3,8 +3,8 @@
 **Problem.** At 30,500 requests/s, the p99 of a 4 s window varied by a factor of 2, and once per run it was 350-500 ms. That hid the cost of
 tracking, which has a budget of 1 and 5 ms. [The always-on cost](always-on-cost.md) had left this stall unexplained.
 
-All runs are `full.yaml` with 200,000 commands of history, on 30 cores of one machine, with `-Xlog:deoptimization=debug,gc,safepoint`.
-Each variant ran once. [Performance](../docs/performance.md#one-machine) has the repeated runs of the result.
+All runs are `full.yaml` with 200,000 commands of history, on 30 or 32 cores of one machine, with `-Xlog:deoptimization=debug,gc,safepoint`.
+Each variant ran once, and three of the runs without the AOT cache. [Performance](../docs/performance.md#one-machine) has the repeated runs of the result.
 
 ## The stall
 
@@ -30,7 +30,7 @@ six of them. A cached key was 7 objects and 5 more per field, each write left tw
 | ZGC on log nodes | Pauses under 2 ms. | no: a leader pauses for 0.4% of the time, and the tracer was not measured with it |
 
 With the first two rows and the [acknowledgements in shared memory](always-on-cost.md#the-gap-to---no-tracking), the windows' query p99 fell from 42-52 to
-31-33 ms, and the command p99 from 120-133 to 85-98 ms. The first row alone gave 43-49 and 117-125.
+31-33 ms, and the command p99 from 120-133 to 85-98 ms. The first row, with the second on half of the shards, gave 43-49 and 117-125.
 
 ## During a repair
 
