@@ -50,7 +50,9 @@ group appends as many steps at every size, and is timed from its first one. The 
 clusters run on more history, so this makes neither figure easier.
 
 **Capacity** is still just short. Groups share nothing, so the rest lies in the groups themselves. The one with the counter is among the slowest
-with 4 and 8 groups. We think that its single stream is limited by the benchmark's 16 appends of 16 KiB in flight, but did not test that.
+with 4 and 8 groups. Its single stream is probably limited by the benchmark's 16 appends of 16 KiB in flight: they hold about 4,300 steps, so
+282,000 steps/s is one window in 15 ms. On one machine, with only that stream and each acknowledgement delayed by 12 ms, a group took
+209,000 steps/s with 16 appends in flight and 471,000 with 64 (one run each). The benchmark is unchanged, so its figures stay comparable.
 The other groups were also slower with 8 groups than with 2, by 15 to 19%; the larger steps may explain part of that.
 
 **Tracing** became 1.6 to 1.7 times faster with 2 and with 8 groups, so the ratio barely moved. The CPU seconds of the tracers' threads
@@ -70,3 +72,28 @@ Each further group costs 1.4 s, or 0.7 µs per member, with its share of the war
 - A local profile put a member without steps at about 0.25 µs per group: the member set and the join. The machines show three times that,
   and we have no profile from them.
 - We expected the counter's group to be the slowest, and the balanced placement to gain much. With the counter path it gains at most 0.7 s.
+
+## On one machine, with pinned groups
+
+`ScalingBenchmark` gave a growth of 2.3 ([the figures](../docs/performance.md#scaling-with-log-groups)), and the first profile of real leaders.
+It covers 12 plans on 8 groups, of which the first compiles.
+
+| part of the busiest tracer, whose group has the counter | share of its 3.9 CPU s per plan |
+|---|---|
+| adding received members to the set | 3% |
+| looking all members up in the index runs | 6% |
+| looking them up in the memtables | 2% |
+| reading members' steps, of which about two thirds are the counter's | 17% |
+| registering their writes, and folding new fields | 38% |
+| summarizing the counter | 11% |
+| later folds | 12% |
+
+**Wrong guess:** that the work for every member in every group is what misses the target. It is about 0.45 µs per member. If it cost nothing with 8
+groups and stayed the same with 2, the growth would be 2.6. So no filter, routing or cheaper encoding was built. The tracers used 2.0 to 3.9 s:
+each service has 7 shards for 8 groups, and the counter's work stays in one group at any size. Spreading it means sending that group's records to others.
+
+| attempt | result |
+|---|---|
+| Load members oldest first, so that the batches of 7 groups share index blocks. | 21.5 CPU s instead of 21.8 in `TracerBenchmark` with 8 groups (medians of 4). Removed. |
+| A memtable keeps its lowest key per index, so old members and unused indexes load no bucket. | Kept. Such loads were 3% of this profile. The gain was not timed. |
+| [The prefetches of lookups](tracer.md#a-second-attempt-at-the-first-round) | No gain here. Commit `7ebb4c7` took 2.34 s (2.17-2.38, 6 plans) on the same 8 groups, but after a restart. It was not timed with 2. |

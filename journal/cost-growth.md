@@ -81,3 +81,16 @@ On a machine at a load average of 60 to 145, the same chain took 37.6 s, because
 
 Version 0.1.0 took 13.9 s (11.5-14.5) on an idle machine. After the work on counters it took 16.3 s at a load average of about 20, and 26.3 s at
 more than 40, in one run each. Those runs cannot tell a regression from the load.
+
+Each link also cost a Raft entry in both groups to save its member, a feed chunk with the shard's reply, and two reports. In the first round,
+`TraceRun` now does those at most every 10 ms. Later rounds are not delayed, because the hold depends on them. Tasks also keep their history
+readers, and only clear the cache of large records. The times are seconds for 20,000 links, with new JVMs.
+
+| cores | before | with both changes |
+|---|---|---|
+| 24 idle ones | 13.8, 15.0, 14.5 | 10.4, 10.6, 10.4 |
+| those and 6 saturated ones | 30.1, 27.9, 35.8 | 23.0, 19.3, 25.2 |
+
+A link still takes 0.5 ms, against a roofline of about 0.1 ms. It wakes the peer's event loop, a tracer thread and that loop again. We have no profile
+of the rest. Tracing small inputs on the event loop would save two wake-ups. It was not built, because one member can have 100,000 fields or
+a record on a cold disk, which would stall the group's appends.

@@ -101,6 +101,52 @@ Not tried:
 - Reading a record once for all fields of its key. That would save 3.3 of the 17 million reads.
 - A sequential scan in place of lookups, when a trace reads a large part of the history.
 
+## A second attempt at the first round
+
+The aim was to halve the CPU time on Tamberlo's history. **It failed:** the gain is 4 to 9% in warm traces, and within the noise in a JVM's first.
+
+**The roofline.** In one run of a C loop over 1 GiB on the busy machine, a dependent load took 436 ns, an independent one 20 ns, and a sequential
+pass 12 GB/s. A trace reads 17 million records of about 2 cache lines, and does 0.85 million field lookups and 2.5 million member lookups. That is
+about 55 million lines: 1.1 s if all misses overlap. With an estimated 50 ns to parse a record, the roofline is 2 s, against the measured 17.
+
+The variants of a series ran at the same time on 16 cores. Each figure is the median CPU time of a JVM's traces from the third on.
+Differences below about 3% are noise.
+
+| change | traces | without, s | with, s | kept |
+|---|---|---|---|---|
+| prefetch the slots, rows and names of the field table, for a buffer of members' writes | 4 | 19.1 | 18.3 | yes |
+| prefetch the filter, radix slot, block entry and block for 64 new fields | 4 | 19.5 | 19.1 | yes |
+| the same on the synthetic history, 8 groups | 4 | 20.6 | 20.0 | |
+| find a record's file in a table of 1,024 slots before the binary search | 10 | 18.4 | 18.0 | yes |
+| add `get` and `add` events without decoding them, and skip the member lookup after a field's last tainted write | 4 | 19.4 | 19.5 | the first part |
+| prefetch the member set for 64 records, instead of that skip | 12 | 16.9 | 16.7 | yes |
+| prefetch the counters of a buffer of writes | 12 | 16.7 | 16.6 | no |
+| load the oldest pending members first, across batches (commit `117664a`) | 10 | 17.9 | 18.0 | no |
+| decode LEB128 from one word, without branches | 4 | 20.1 | 19.4 | no: its samples in the profile did not fall |
+| narrow the horizon while tasks exhaust their budget; on 90% of the history | 6 | 16.5 | 17.6 | no |
+| twice the members and four times the work per phase | 10 | 18.0 | 17.9 | no |
+| retain a timeline after 12 reads, and start with pages of 32 | 10 | 18.0 | 17.8 | no |
+| copy 96 bytes of a frame first, not 128 | 10 | 18.0 | 18.4 | no |
+| all that were kept | 12 | 18.3 | 16.7 | |
+
+**Wrong guess:** that a prefetch would remove most of what the profile charged to a lookup. The prefetch loops took over most of those samples.
+No method has more than 8% of them. Members arrive spread over the whole history, so nearly every structure is cold at each access.
+
+Halving probably needs one sequential pass in time order, with a horizon that all groups share. That was not built.
+
+## Catching up
+
+The benchmark timed only short later rounds. With `-DcatchUpPercent=10`, **a round over a tenth of the history cost as much as the first
+round over the rest.** A first round of 42 s at peak load leaves such a tail.
+
+| change, each with those above it | CPU s without | with | traces |
+|---|---|---|---|
+| scan the whole tail before folding, instead of folding after each page of 8,192 records; with the prefetch of the field table | 16.3 | 8.7 | 2 |
+| scan without decoding, and queue fields by their hash alone, prefetched and on all threads | 8.6 | 5.8 | 6 |
+
+The first round spends 1.7 s on as much history. Each touched field still needs an index lookup and a new compensation, and one thread
+parses the tail. A round of 1,000 records takes about 10 ms with and without these changes.
+
 ## Memory
 
 Each tracer had a budget of 60% of the heap, but a node runs up to three plans, a repair and its containments, and a plan's report builds
@@ -110,7 +156,7 @@ A test with real processes has 1,500 fields of 64 KiB, three concurrent plans, a
 
 - A phase was bounded in records, so it could load gigabytes of large values before the budget was checked. Bytes now count as work.
 - With that fixed, the node still died. We blamed its own caches, and made the budget leave 512 MiB. With 768 MiB it died again.
-- The cause was that each of a tracer's 56 readers cached up to 32 MiB of large records. A task now drops its reader when it ends.
+- The cause was that each of a tracer's 56 readers cached up to 32 MiB of large records. A task now clears its reader's cache when it ends.
 - Then all three plans were refused, although two fit: the refused one still counted while its message was built. It now leaves the budget first.
 
 With 768 MiB, two plans now complete and the third is refused by name. With 320 MiB, all are refused. No node dies.
