@@ -91,6 +91,8 @@ readers, and only clear the cache of large records. The times are seconds for 20
 | 24 idle ones | 13.8, 15.0, 14.5 | 10.4, 10.6, 10.4 |
 | those and 6 saturated ones | 30.1, 27.9, 35.8 | 23.0, 19.3, 25.2 |
 
+**Wrong guess:** that creating readers in every phase slowed the chain. Keeping them alone gave 15.2 and 13.9 s, against 14.7 and 15.4 s, beside other work.
+
 A link still takes 0.5 ms, against a roofline of about 0.1 ms. It wakes the peer's event loop, a tracer thread and that loop again. We have no profile
 of the rest. Tracing small inputs on the event loop would save two wake-ups. It was not built, because one member can have 100,000 fields or
 a record on a cold disk, which would stall the group's appends.
