@@ -55,7 +55,7 @@ fields, which names now decide.
 ### Reports beyond the memory budget
 
 The documented 507 could not reach a client. A group sends its headers before it scans, so its refusal only broke the connection: with
-160 MiB heaps, `exposed` answered 503 with a parser's message, and the summary was retried without end. The refusal is now a block in the body.
+160 MiB heaps, `exposed` answered 503 with a parser's message, and the summary never became ready. The refusal is now a block in the body.
 The cache of versions, and the coordinator's sets of ids for `requests`, `undone`, `exposed` and the worklist, were not in the budget at all.
 
 We restarted log nodes with small heaps and asked for several lists at once, one run each. No node exited. Each call was answered or got 507,
@@ -64,6 +64,7 @@ except one stream that was cut off, and each plan that did not fit was cancelled
 | data | heap, MiB |
 |---|---|
 | the Tamberlo repair above | 160, 256 |
+| the synthetic plan above, which was traced again and cancelled, so its lists got 503 and then 409 | 640 |
 | 4 keys with 100,000 fields; a key with 100 values of 1 MB; 100 effects of 1 MB; each as a finished repair and as a plan | 256, 700 |
 
 ## Explaining a field
