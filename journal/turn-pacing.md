@@ -63,3 +63,19 @@ runs on an idle 32-core machine, with `x` for the overrun less 100 µs. The turn
 
 So a turn costs 30-70 µs, and longer intervals can shorten commands, probably because the log's threads then get a core sooner. But 3 ms
 raised the latency while 11 cores were idle. The interval is now 64x up to 2 ms, and stays there until 16x exceeds it, up to 3 ms.
+
+## Failure: sequential calls of a command
+
+`ShapesBenchmark` timed 9,999 sequential reading calls at 1.8 s in a query, and at 3 to 15 s in a command. We suspected a commit per call.
+But the pacer recognized a sequential caller by having one event per turn, and a command's shard has two, because the log acknowledges its reads.
+So each call waited for a whole interval. Pacing now needs more than two events per interval.
+
+The three variants ran at the same time, three times, at a load average of 30 to 90:
+
+| pacing | the command, s | the query, s |
+|---|---|---|
+| above one event per interval | 23.2, 22.8, 20.4 | 1.0, 4.4, 1.7 |
+| none | 1.1, 3.6, 1.3 | 1.1, 3.3, 1.2 |
+| **above two** | 2.1, 3.7, 1.8 | 2.3, 3.6, 2.0 |
+
+A closed loop of more clients is still paced: 32 of them got 5 to 19% less throughput than without pacing.

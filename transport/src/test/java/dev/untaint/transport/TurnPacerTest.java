@@ -13,6 +13,7 @@ class TurnPacerTest {
 
     private final TurnPacer pacer = new TurnPacer(MAX_INTERVAL_NANOS, 0);
     private long nowNanos;
+    private int closedLoopEventsPerTurn = 1;
 
     @Test
     void neverDelaysALightLoad() {
@@ -48,6 +49,14 @@ class TurnPacerTest {
                 .isGreaterThan(16_000);
     }
 
+    @Test
+    void leavesSequentialCallsWithAcknowledgementsMostOfTheirThroughput() {
+        closedLoopEventsPerTurn = 2;
+
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, false))
+                .isGreaterThan(16_000);
+    }
+
     /** Returns the turns in the third of three seconds. Events are {@code gapNanos} apart in an open loop. */
     private int countTurns(TurnPacer tested, long gapNanos, long overrunNanos, boolean openLoop) {
         long windowStartNanos = nowNanos + 2 * SECOND_NANOS;
@@ -61,7 +70,7 @@ class TurnPacerTest {
                 elapsedNanos = Math.max(gapNanos, delayNanos + overrunNanos);
             }
             nowNanos += elapsedNanos;
-            tested.recordTurn(nowNanos, openLoop ? (int) (elapsedNanos / gapNanos) : 1);
+            tested.recordTurn(nowNanos, openLoop ? (int) (elapsedNanos / gapNanos) : closedLoopEventsPerTurn);
         }
         return turnCount;
     }
