@@ -123,7 +123,7 @@ final class LeaderClient implements AutoCloseable {
                     .timeout(timeout)
                     .build();
             try {
-                HttpResponse<InputStream> response = http.send(request, HttpResponse.BodyHandlers.ofInputStream());
+                HttpResponse<InputStream> response = http.send(request, _ -> createBodySubscriber(node));
                 if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
                     leaderReplicas.put(group, node.replica());
                     return response;
@@ -145,6 +145,16 @@ final class LeaderClient implements AutoCloseable {
         }
         String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
         throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
+    }
+
+    private HttpResponse.BodySubscriber<InputStream> createBodySubscriber(LogNodeConfig node) {
+        ProbedBody.Probe probe = () -> http.send(
+                HttpRequest.newBuilder(node.adminUrl().resolve("/health/live"))
+                        .timeout(LONG_TIMEOUT)
+                        .build(),
+                HttpResponse.BodyHandlers.discarding());
+        return HttpResponse.BodySubscribers.mapping(
+                HttpResponse.BodySubscribers.ofInputStream(), body -> new ProbedBody(body, node.name(), probe));
     }
 
     @Override
