@@ -70,6 +70,12 @@ class NodeOptionsTest {
     }
 
     @Test
+    void valueFromTheJvmEnvironmentOverridesThatOfTheRole() throws Exception {
+        assertThat(runNode("log-0-0", Map.of("JAVA_TOOL_OPTIONS", "-Xms128m"), 0))
+                .contains("-XX:InitialHeapSize=" + (128 << 20), "-XX:MaxGCPauseMillis=20");
+    }
+
+    @Test
     void unknownNodeIsReportedOnce() throws Exception {
         assertThat(runNode("missing", Map.of(), 1)).startsWith("untaint: ").containsOnlyOnce("missing");
     }

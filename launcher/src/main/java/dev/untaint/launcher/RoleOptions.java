@@ -32,6 +32,11 @@ public final class RoleOptions {
     public static List<String> getDefaults(NodeConfig node, List<String> overrides) {
         boolean isLogNode = node instanceof LogNodeConfig;
         List<String> options = new ArrayList<>(isLogNode ? LOG_OPTIONS : SERVICE_OPTIONS);
+        // Those of JAVA_TOOL_OPTIONS precede the command line, so a default would replace them.
+        options.removeIf(option -> {
+            String name = option.replaceFirst("\\d+m?$", "");
+            return overrides.stream().anyMatch(override -> override.startsWith(name));
+        });
         // The JVM refuses two collectors, instead of taking the last.
         if (overrides.stream().map(RoleOptions::expandOptionFile).noneMatch(COLLECTOR_OPTION.asPredicate())) {
             options.add(isLogNode ? "-XX:+UseG1GC" : "-XX:+UseSerialGC");
