@@ -98,6 +98,10 @@ So the gap is four parts of 1 to 2.5 µs, and no method has more than 0.5 of it.
 | Log nodes' loops paced at 1 ms | 0.6 µs less, and a command p50 of 67 instead of 58 ms | no |
 | Appends through a ring | Not built: the unpaced leader needs a wake-up on the socket anyway, and appends must stay in order. | |
 
+After these, three alternating runs on a faster machine gave 52.3 against 42.8 µs, and a ratio of 1.28 in the two pairs that the host left alone.
+So the ratio has barely moved. The gap there is 9 to 12 µs, and the table explains about 7. We have no profile from that machine. The rest may be
+compilation, which the table omits, or cores that are slower while their siblings are busy.
+
 The profile also showed a price of the [trap limits](hold.md): C2 then does not inline the allocation of a capturing lambda, which costs 2.2 µs
 per call with or without tracking. Replacing a dozen lambdas by classes was not tried.
 

@@ -32,6 +32,17 @@ six of them. A cached key was 7 objects and 5 more per field, each write left tw
 With the first two rows and the [acknowledgements in shared memory](always-on-cost.md#the-gap-to---no-tracking), the windows' query p99 fell from 42-52 to
 31-33 ms, and the command p99 from 120-133 to 85-98 ms. The first row, with the second on half of the shards, gave 43-49 and 117-125.
 
+At 45,000 requests/s, three alternating verified runs compared commits `7ebb4c7` and `a7e2f28`.
+The later one also has the [cheaper catch-up rounds](tracer.md). Each repair had a log leader killed.
+
+| | before | after |
+|---|---|---|
+| query p99 before the repair, ms | 125, 162, 95 | 33, 34, 33 |
+| command p99, ms | 191, 276, 186 | 106, 106, 102 |
+| CPU per call, µs | 47.4, 47.0, 47.9 | 45.6, 45.4, 45.9 |
+| repair, s | 21.9, 20.0, 18.6 | 18.7, 16.9, 16.2 |
+| worst window | 0.56, 0.80, 0.86 | 0.88, 0.90, 0.89 |
+
 ## During a repair
 
 CPU by thread, every 0.4 s, showed that the shards' compilers took more than twice as much as the tracers.
