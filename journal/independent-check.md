@@ -3,6 +3,7 @@
 Made by a model that had written none of the code, once for 0.1.0 and again after the speed work that followed it. **No run violated
 durability, exactness, exactly-once compensation, atomic visibility or the effect report.** The second check found two availability
 regressions, both now fixed. The goal of 80% goodput under overload is still missed.
+A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `719efab`.
 
 ## What is promised, and how it was checked
 
@@ -42,7 +43,7 @@ virtual, their traffic goes through user-space tunnels on their own cores, and t
 
 ## Results after the speed work
 
-**The host faults and the latency figures are from `c03d9f1`, not from the final commit `1af197d`**, for which no separate machines were free.
+**The host faults and the latency figures are from `c03d9f1`, not from this check's last commit `1af197d`**, for which no separate machines were free.
 So no power loss or partition has been applied to the commits in between, which include the fix of finding 9.
 
 | commit | where | run | seeds | faults | requests | result |
@@ -96,6 +97,38 @@ its capacity, which its earlier runs never showed. The next run erased its logs,
 
 A call above 4 KiB takes the socket, so its caller's confirmation can overtake it through the ring, and is then requested again only after up to 250 ms.
 Of 2,400 such commands, one took 215 ms; without rings the slowest took 54 ms. That is too few to show the cause.
+
+## Results after the field cache and the parallel reports
+
+**No run violated durability, exactness, exactly-once compensation, atomic visibility or the effect report.** All ran once, on 8 cores of one machine
+with a load average of 14-111. So **power loss and partitions were not tested**, nor were latency goals, throughput during a repair, TLS, growth,
+containment and resubmission.
+
+A second workload, `targeted`, changes types and deletes fields on keys of 1 to 200 fields. Some runs add a full cache, hot counters, chains of 1,500 requests
+across groups, closures of 10,000 requests, or rings. Leaders, the coordinator and shards are killed, paused, wiped or rolled back during traffic, repairs and
+reports. The checker verifies its records, and a separate model compares the lists, pages and summaries with the history and with what each query was served.
+
+| commit | run | seeds | faults | requests | result |
+|---|---|---|---|---|---|
+| `15d8ac9` | The checker | 8100-8102 | 56 | 136,387 | Pass |
+| `15d8ac9` | Targeted, with two upgrades | 8110-8112, 8114, 8115, 8119 | 29 | 177,873 | Pass |
+| `74940bf` | Targeted | 8120, 8121 | 16 | 250,545 | Pass |
+| `7ebb4c7` to `b9ecdb5` | Rolling restart, with a repair on mixed nodes | 8122, 8123 | 0 | 170,528 | Pass; see below |
+| `719efab` | The checker, with faults and rings, and with neither | 8157, 8158 | 28 | 93,283 | Pass |
+| `719efab` | Targeted | 8150, 8151, 8153, 8159 | 25 | 235,815 | Pass |
+| `7ebb4c7` to `719efab` | A finished repair and a plan; all nodes killed, or stopped | 8152, 8161 | 2 | 26,561 | Pass |
+| `719efab` | Concurrent reports of up to 180,000 fields, with heaps from 160 MiB to 2 GiB | 8156 | | | Exact, or 507; 503 for a plan after a restart |
+
+The `exposed` list lacked queries only when it was flagged as incomplete. A query with two corrupted reads, in one batch, two batches or two groups, appeared once.
+
+| finding | outcome |
+|---|---|
+| If a leader was paused while it sent its part of a report, the summary stayed unready, without an error, until the leader resumed after 134 s. `7ebb4c7` did the same. | Fixed in `10a61f9`. A stream was cut off after 7.0 s, and the summary was ready after 11 s and 31 s in two runs, at a load average of 18-36. |
+| `untaint node` replaced `-Xms` and `-XX:MaxGCPauseMillis` of `JAVA_TOOL_OPTIONS` with its defaults. | Fixed in `719efab`, and reproduced before and after. |
+| While log nodes of `7ebb4c7` and of a later build run together, a repair's lists, pages and summary can get 404. Every complete 200 was exact. | It ends when all log nodes are upgraded. |
+
+On seed 8122 the model first reported 10 missing exposed queries, and was wrong. Two repairs cancelled out on one field, and the model compared each `get_all` as
+a whole. The earlier repair lists those queries. Compared by field, the same records pass.
 
 ## Results for 0.1.0
 
