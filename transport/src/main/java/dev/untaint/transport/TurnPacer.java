@@ -8,9 +8,12 @@ package dev.untaint.transport;
  * <p>The interval grows with the time by which the loop's sleeps overrun, which is its wait for a core. On an
  * idle machine the interval is 0, and one minimal sleep per window keeps the estimate current.
  *
- * <p>A window is paced only if the one before it had more than {@link #SEQUENTIAL_EVENTS} per interval, so a lightly
- * loaded node adds no latency. If the rate falls to that while paced, the delay itself may be the cause, as with a
- * caller that makes one call at a time, and pacing pauses for several windows.
+ * <p>A window is paced only if the one before it had at least one event per interval, so a lightly loaded node adds no
+ * latency. If the rate falls below that while paced, the delay itself may be the cause, as with a client that sends one
+ * request at a time, and pacing pauses for several windows.
+ *
+ * <p>Up to {@link #SEQUENTIAL_EVENTS} per interval can be a light load, or a command that makes one call at a time. An
+ * occasional unpaced window tells them apart, because only the command's rate rises in it.
  */
 final class TurnPacer {
     private static final long WINDOW_NANOS = 50_000_000;
@@ -20,6 +23,8 @@ final class TurnPacer {
 
     /** One call at a time causes up to this many events per turn: from its peer, and from the log. */
     private static final int SEQUENTIAL_EVENTS = 2;
+
+    private static final int SEQUENTIAL_SPEEDUP = 3;
 
     /** The overrun on an idle machine: timer slack, and the wake-up of a halted core. */
     private static final long IDLE_OVERRUN_NANOS = 100_000;
@@ -39,6 +44,8 @@ final class TurnPacer {
     private long windowOverrunNanos;
     private int windowSleepCount;
     private int pausedWindowCount;
+    private int ambiguousWindowCount;
+    private double unpacedEventsPerNano;
     private boolean probeDue;
 
     /** Creates a pacer; with a {@code maxIntervalNanos} of 0 it never delays. */
@@ -74,17 +81,29 @@ final class TurnPacer {
         if (windowSleepCount > 0) {
             meanOverrunNanos += (windowOverrunNanos / windowSleepCount - meanOverrunNanos) / SMOOTHING_WINDOWS;
         }
-        boolean starved = intervalNanos > 0 && windowEventCount * intervalNanos <= SEQUENTIAL_EVENTS * windowNanos;
-        pausedWindowCount = starved ? PAUSE_WINDOWS : Math.max(0, pausedWindowCount - 1);
+        updatePause((double) windowEventCount / windowNanos);
         long waitNanos = Math.max(0, meanOverrunNanos - IDLE_OVERRUN_NANOS);
         long lowerNanos = Math.min(SLOPE_BELOW_PLATEAU * waitNanos, (long) (PLATEAU_SHARE * maxIntervalNanos));
         long nextNanos = Math.clamp(SLOPE_ABOVE_PLATEAU * waitNanos, lowerNanos, maxIntervalNanos);
-        intervalNanos = pausedWindowCount == 0 && windowEventCount * nextNanos > SEQUENTIAL_EVENTS * windowNanos
-                ? nextNanos
-                : 0;
+        intervalNanos = pausedWindowCount == 0 && windowEventCount * nextNanos > windowNanos ? nextNanos : 0;
         probeDue = windowEventCount * maxIntervalNanos > windowNanos;
         windowEventCount = 0;
         windowOverrunNanos = 0;
         windowSleepCount = 0;
+    }
+
+    private void updatePause(double eventsPerNano) {
+        double eventsPerInterval = eventsPerNano * intervalNanos;
+        if (intervalNanos == 0) {
+            unpacedEventsPerNano = eventsPerNano;
+            pausedWindowCount = Math.max(0, pausedWindowCount - 1);
+            ambiguousWindowCount = 0;
+        } else if (eventsPerInterval > SEQUENTIAL_EVENTS) {
+            ambiguousWindowCount = 0;
+        } else if (eventsPerInterval <= 1 || SEQUENTIAL_SPEEDUP * eventsPerNano < unpacedEventsPerNano) {
+            pausedWindowCount = PAUSE_WINDOWS;
+        } else if (++ambiguousWindowCount == PAUSE_WINDOWS) {
+            pausedWindowCount = 1;
+        }
     }
 }

@@ -57,6 +57,20 @@ class TurnPacerTest {
                 .isGreaterThan(16_000);
     }
 
+    @Test
+    void mostlyPacesTwoEventsPerTurnWhoseRateDoesNotDependOnIt() {
+        long pacedTurnCount = 0;
+        int turnCount = 1_000;
+        for (int turn = 0; turn < turnCount; turn++) {
+            pacedTurnCount += pacer.getDelayNanos(nowNanos) == MAX_INTERVAL_NANOS ? 1 : 0;
+            pacer.recordSleep(CONTENDED_OVERRUN_NANOS);
+            nowNanos += MAX_INTERVAL_NANOS + CONTENDED_OVERRUN_NANOS;
+            pacer.recordTurn(nowNanos, 2);
+        }
+
+        assertThat((double) pacedTurnCount / turnCount).isBetween(0.8, 0.95);
+    }
+
     /** Returns the turns in the third of three seconds. Events are {@code gapNanos} apart in an open loop. */
     private int countTurns(TurnPacer tested, long gapNanos, long overrunNanos, boolean openLoop) {
         long windowStartNanos = nowNanos + 2 * SECOND_NANOS;
