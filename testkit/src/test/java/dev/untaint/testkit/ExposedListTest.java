@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +28,25 @@ class ExposedListTest {
             cluster.runCommand("later", "shop", Op.set("rate", 98));
 
             assertThat(isExposedListIncomplete(cluster, "later")).isFalse();
+        }
+    }
+
+    @Test
+    void queryThatIsExposedInTwoLogGroupsIsListedOnce(@TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster =
+                new ProcessCluster(directory, ProcessCluster.createSpec().logGroupCount(2))) {
+            cluster.getNodes().up();
+            cluster.runCommand("attacker", "shop", Op.set("rate", 99), Op.call("shop", Op.set("rate", 99)));
+            var ops = Op.toJson(Op.get("rate"), Op.call("shop", Op.get("rate")));
+            cluster.services
+                    .call("buyer", "s0", "shop", "query", Map.of("ops", ops))
+                    .requireSuccess();
+
+            String id = cluster.admin.createRepair(Selector.ofPrincipal("attacker"), true);
+            cluster.admin.awaitRepair(id, RepairStatus::isDone);
+
+            assertThat(cluster.admin.getList(AdminClient.getRepairPath(id) + "/exposed"))
+                    .hasSize(1);
         }
     }
 

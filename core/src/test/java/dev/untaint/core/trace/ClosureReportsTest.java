@@ -41,6 +41,16 @@ class ClosureReportsTest {
         return findExposed(run.createScan(0));
     }
 
+    @Test
+    void queryThatReadsTwiceInOneBatchIsReportedOnce() {
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("rate", 1));
+        runQuery("get", step -> step.get("rate"));
+        reads.add(reads.getLast());
+
+        assertThat(findExposed(createLimitedScan(Long.MAX_VALUE))).isTrue();
+        assertThat(exposedPrincipals).containsExactly("get");
+    }
+
     private boolean findExposed(ClosureScan scan) {
         return ExposedQueries.find(scan, results -> results.forEach(read -> exposedPrincipals.add(read.principal())));
     }
