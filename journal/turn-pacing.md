@@ -68,7 +68,7 @@ raised the latency while 11 cores were idle. The interval is now 64x up to 2 ms,
 
 `ShapesBenchmark` timed 9,999 sequential reading calls at 1.8 s in a query, and at 3 to 15 s in a command. We suspected a commit per call.
 But the pacer recognized a sequential caller by having one event per turn, and a command's shard has two, because the log acknowledges its reads.
-So each call waited for a whole interval. Pacing now needs more than two events per interval.
+So each call waited for a whole interval. The first fix required more than two events per interval.
 
 The three variants ran at the same time, three times, at a load average of 30 to 90:
 
@@ -76,6 +76,17 @@ The three variants ran at the same time, three times, at a load average of 30 to
 |---|---|---|
 | above one event per interval | 23.2, 22.8, 20.4 | 1.0, 4.4, 1.7 |
 | none | 1.1, 3.6, 1.3 | 1.1, 3.3, 1.2 |
-| **above two** | 2.1, 3.7, 1.8 | 2.3, 3.6, 2.0 |
+| above two | 2.1, 3.7, 1.8 | 2.3, 3.6, 2.0 |
 
-A closed loop of more clients is still paced: 32 of them got 5 to 19% less throughput than without pacing.
+**That fix cost CPU elsewhere.** On `medium.yaml`, lightly loaded shards were no longer paced either. The pacer now keeps the threshold of one.
+Between one and two events per interval it leaves every ninth window unpaced, and pauses only if the rate then triples.
+Each fix ran three times on `medium.yaml`, alternately with commit `7ebb4c7`. Both also have the changes of [tail latency](tail-latency.md).
+
+| fix | CPU per call, µs: `7ebb4c7` | with the fix | query p99, ms: `7ebb4c7` | with the fix |
+|---|---|---|---|---|
+| above two, `719efab` | 92.6, 93.0, 91.6 | 99.6, 101.8, 100.2 | 12.1, 11.7, 13.4 | 12.8, 15.3, 12.3 |
+| **an unpaced window, `c4def09`** | 89.9, 89.8, 93.9 | 92.1, 92.3, 89.2 | 14.3, 12.0, 12.0 | 14.6, 13.2, 14.7 |
+
+The command takes 2.2 to 4.2 s with the second. The query p99 is a little higher with both, in overlapping ranges, and we did not find out why.
+
+A closed loop of more clients is still paced: with the first fix, 32 of them got 5 to 19% less throughput than without pacing.
