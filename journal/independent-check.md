@@ -3,7 +3,7 @@
 Made by a model that had written none of the code, once for 0.1.0 and again after the speed work that followed it. **No run violated
 durability, exactness, exactly-once compensation, atomic visibility or the effect report.** The second check found two availability
 regressions, both now fixed. The goal of 80% goodput under overload is still missed.
-A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `719efab`.
+A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `c4def09`.
 
 ## What is promised, and how it was checked
 
@@ -118,6 +118,8 @@ reports. The checker verifies its records, and a separate model compares the lis
 | `719efab` | Targeted | 8150, 8151, 8153, 8159 | 25 | 235,815 | Pass |
 | `7ebb4c7` to `719efab` | A finished repair and a plan; all nodes killed, or stopped | 8152, 8161 | 2 | 26,561 | Pass |
 | `719efab` | Concurrent reports of up to 180,000 fields, with heaps from 160 MiB to 2 GiB | 8156 | | | Exact, or 507; 503 for a plan after a restart |
+| `c4def09` | The checker, with and without faults | 8200, 8201 | 28 | 88,346 | Pass |
+| `c4def09` | Targeted, with and without rings | 8202, 8204 | 16 | 78,390 | Pass; see the last finding |
 
 The `exposed` list lacked queries only when it was flagged as incomplete. A query with two corrupted reads, in one batch, two batches or two groups, appeared once.
 
@@ -126,6 +128,7 @@ The `exposed` list lacked queries only when it was flagged as incomplete. A quer
 | If a leader was paused while it sent its part of a report, the summary stayed unready, without an error, until the leader resumed after 134 s. `7ebb4c7` did the same. | Fixed in `10a61f9`. A stream was cut off after 7.0 s, and the summary was ready after 11 s and 31 s in two runs, at a load average of 18-36. |
 | `untaint node` replaced `-Xms` and `-XX:MaxGCPauseMillis` of `JAVA_TOOL_OPTIONS` with its defaults. | Fixed in `719efab`, and reproduced before and after. |
 | While log nodes of `7ebb4c7` and of a later build run together, a repair's lists, pages and summary can get 404. Every complete 200 was exact. | It ends when all log nodes are upgraded. |
+| On seed 8202, one of 1,958 exposed rows was a query whose response had the new epoch. The model accepts that. | Not fixed. A query that restarts at an activation keeps its id, and its first attempt's reads still count. Excluding it needs a record of the restart, which all groups would have to consult. |
 
 On seed 8122 the model first reported 10 missing exposed queries, and was wrong. Two repairs cancelled out on one field, and the model compared each `get_all` as
 a whole. The earlier repair lists those queries. Compared by field, the same records pass.
