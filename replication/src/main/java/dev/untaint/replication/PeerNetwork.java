@@ -30,7 +30,7 @@ final class PeerNetwork implements Closeable {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-    private static final int PROTOCOL_VERSION = 2;
+    private static final int PROTOCOL_VERSION = 3;
     private static final int MAX_INBOUND_CONNECTIONS = 32;
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int REPLY_TIMEOUT_MILLIS = 2_000;

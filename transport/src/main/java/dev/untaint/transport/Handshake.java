@@ -15,7 +15,7 @@ import java.nio.charset.StandardCharsets;
  * @param sequence increases with each handshake of that process, so that a delayed one can be recognised
  */
 record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long incarnation, long sequence) {
-    static final int PROTOCOL_VERSION = 2;
+    static final int PROTOCOL_VERSION = 3;
     static final int MAX_BYTES = 1_024;
     private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
 

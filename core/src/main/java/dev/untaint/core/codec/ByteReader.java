@@ -14,6 +14,7 @@ public final class ByteReader {
     private int limit;
     private int position;
     private long remainingElementCount = Long.MAX_VALUE;
+    private int schemaVersion = VersionedCodec.SCHEMA_VERSION;
 
     public ByteReader(byte[] bytes) {
         this(bytes, 0, bytes.length);
@@ -30,6 +31,20 @@ public final class ByteReader {
         bytes = input;
         position = offset;
         limit = offset + length;
+    }
+
+    /** Sets the schema version of the input, or throws if this build cannot read {@code version}. */
+    public void setSchemaVersion(int version) {
+        if (version < VersionedCodec.MIN_SCHEMA_VERSION || version > VersionedCodec.SCHEMA_VERSION) {
+            throw new MalformedDataException("the schema version is " + version + ", expected "
+                    + VersionedCodec.MIN_SCHEMA_VERSION + " to " + VersionedCodec.SCHEMA_VERSION);
+        }
+        schemaVersion = version;
+    }
+
+    /** Returns the reader of a component that exists {@link Since} {@code version}. */
+    public ByteReader selectReader(int version) {
+        return schemaVersion >= version ? this : new ByteReader(new byte[1]);
     }
 
     /** Returns the backing array, in which {@link #getPosition} is an index. */

@@ -24,10 +24,12 @@ final class RecordCodec implements Codec<Object> {
 
     private static Component createComponent(RecordComponent component) {
         AnnotatedType type = component.getAnnotatedType();
+        Since since = component.getAnnotation(Since.class);
         return new Component(
                 component.getName(),
                 component.getType(),
                 type.isAnnotationPresent(Nullable.class),
+                since == null ? 0 : since.value(),
                 Codecs.getComponentCodec(type));
     }
 

@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -26,7 +27,7 @@ import java.util.Objects;
  */
 final class RecordCodecGenerator {
     /** One component of a record. {@code codec} is used unless {@link ByteWriter} has a method for the type. */
-    record Component(String name, Class<?> type, boolean nullable, Codec<Object> codec) {}
+    record Component(String name, Class<?> type, boolean nullable, int sinceVersion, Codec<Object> codec) {}
 
     /** The suffixes of the methods of {@link ByteWriter} and {@link ByteReader}. */
     private static final Map<Class<?>, String> METHOD_SUFFIXES = Map.of(
@@ -43,6 +44,7 @@ final class RecordCodecGenerator {
     private static final MethodTypeDesc READ = MethodTypeDesc.of(CD_Object, READER);
     private static final int BUFFER_SLOT = 1;
     private static final int RECORD_SLOT = 2;
+    private static final int INPUT_SLOT = 2;
 
     private final ClassDesc record;
     private final List<Component> components;
@@ -119,12 +121,24 @@ final class RecordCodecGenerator {
         code.new_(record).dup();
         for (int index = 0; index < components.size(); index++) {
             int componentIndex = index;
+            int sinceVersion = components.get(index).sinceVersion();
+            if (sinceVersion > 0) {
+                code.aload(BUFFER_SLOT)
+                        .dup()
+                        .astore(INPUT_SLOT)
+                        .loadConstant(sinceVersion)
+                        .invokevirtual(READER, "selectReader", MethodTypeDesc.of(READER, CD_int))
+                        .astore(BUFFER_SLOT);
+            }
             if (components.get(index).nullable()) {
                 code.aload(BUFFER_SLOT)
                         .invokevirtual(READER, "readBoolean", MethodTypeDesc.of(CD_boolean))
                         .ifThenElse(present -> readComponent(present, componentIndex), CodeBuilder::aconst_null);
             } else {
                 readComponent(code, index);
+            }
+            if (sinceVersion > 0) {
+                code.aload(INPUT_SLOT).astore(BUFFER_SLOT);
             }
         }
         List<ClassDesc> parameters = components.stream()

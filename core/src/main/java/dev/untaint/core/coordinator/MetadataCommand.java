@@ -2,14 +2,14 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.codec.VersionedCodec;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Selector;
 
 /** An entry of the metadata group's log. */
 public sealed interface MetadataCommand {
-    Codec<MetadataCommand> CODEC = Codecs.get(MetadataCommand.class);
+    Codec<MetadataCommand> CODEC = new VersionedCodec<>(MetadataCommand.class);
 
     /** An empty {@code idempotencyKey} always creates a repair. */
     @Tag(0)

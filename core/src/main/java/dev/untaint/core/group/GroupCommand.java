@@ -3,8 +3,8 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.codec.VersionedCodec;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.MemberBatch;
@@ -12,7 +12,7 @@ import dev.untaint.core.repair.Policy;
 
 /** An entry of a log group's replicated log. */
 sealed interface GroupCommand {
-    Codec<GroupCommand> CODEC = Codecs.get(GroupCommand.class);
+    Codec<GroupCommand> CODEC = new VersionedCodec<>(GroupCommand.class);
 
     @Tag(0)
     record Open(int shardId, StreamMessage.OpenStream owner) implements GroupCommand {}

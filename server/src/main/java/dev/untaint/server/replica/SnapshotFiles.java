@@ -2,6 +2,8 @@ package dev.untaint.server.replica;
 
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.codec.VersionedCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -13,11 +15,10 @@ import java.util.zip.CRC32C;
  * Reads and writes one encoded value as a file.
  *
  * <pre>
- * | format version: 4 bytes | CRC32C of the value: 4 bytes | value |
+ * | schema version: 4 bytes | CRC32C of the value: 4 bytes | value |
  * </pre>
  */
 final class SnapshotFiles {
-    private static final int FORMAT_VERSION = 3;
     private static final int HEADER_BYTES = 8;
 
     private SnapshotFiles() {}
@@ -26,7 +27,7 @@ final class SnapshotFiles {
         byte[] bytes = Codecs.get(type).encode(value);
         try (OutputStream output = Files.newOutputStream(file)) {
             output.write(ByteBuffer.allocate(HEADER_BYTES)
-                    .putInt(FORMAT_VERSION)
+                    .putInt(VersionedCodec.SCHEMA_VERSION)
                     .putInt(computeChecksum(bytes, 0))
                     .array());
             output.write(bytes);
@@ -39,10 +40,13 @@ final class SnapshotFiles {
         if (bytes.length < HEADER_BYTES || header.getInt(4) != computeChecksum(bytes, HEADER_BYTES)) {
             throw new IOException("the checksum of " + file + " does not match");
         }
-        if (header.getInt(0) != FORMAT_VERSION) {
-            throw new IOException(file + " has format version " + header.getInt(0) + ", expected " + FORMAT_VERSION);
+        ByteReader reader = new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+        try {
+            reader.setSchemaVersion(header.getInt(0));
+        } catch (MalformedDataException error) {
+            throw new IOException("cannot read " + file + ": " + error.getMessage(), error);
         }
-        return Codecs.get(type).read(new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES));
+        return Codecs.get(type).read(reader);
     }
 
     private static int computeChecksum(byte[] bytes, int offset) {
