@@ -2,6 +2,7 @@ package dev.untaint.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
@@ -10,11 +11,16 @@ import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +32,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredDataTest {
     private static final Path ARCHIVES =
             Path.of("src/test/resources/stored-data").toAbsolutePath();
+
+    /** When {@code bc612d4.zip} was written. Its plans expire 7 days later, and its delays end after 365 days. */
+    private static final Instant INCIDENT_TIME = Instant.parse("2027-01-08T06:26:00Z");
+
+    private static final List<StoredIncident> INCIDENTS = List.of(StoredIncident.IN_CHECKPOINT, StoredIncident.IN_LOG);
 
     @TempDir
     Path directory;
@@ -47,9 +58,94 @@ class StoredDataTest {
         verifyData();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(180)
+    void opensTheIncidentsThatAReleaseWrote(boolean rebuildsShardStores) throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(
+                List.of("--extract", "--file", getArchive("bc612d4"), "--dir", directory.toString(), "data/log-"));
+        if (!rebuildsShardStores) {
+            arguments.addAll(List.of("data/s0-0", "data/s1-0"));
+        }
+        runJarTool(arguments.toArray(String[]::new));
+        try (EffectSink sink = new EffectSink();
+                ScriptCluster script = startCluster(Map.of("effect_url", sink.getUrl()))) {
+            AdminClient admin = script.cluster().getAdminClient();
+            verifyAuditEntries(admin);
+            for (StoredIncident incident : INCIDENTS) {
+                incident.verifyFields(script);
+                incident.verifyRepair(script);
+                incident.verifyResubmission(admin);
+                incident.verifySignOffs(admin);
+                incident.verifyTokens(script.cluster());
+            }
+            verifyContainments(script);
+            finishIncidents(script);
+
+            int delayedCount = isIncidentOlderThan(Duration.ofDays(365)) ? 0 : INCIDENTS.size();
+            admin.pollUntil(
+                    "/v1/status",
+                    status -> status.path("pending_sends").asInt() == delayedCount
+                            && status.path("pending_effects").asInt() == delayedCount);
+            assertThat(sink.executedIds).hasSize(INCIDENTS.size() - delayedCount);
+            assertThat(sink.compensatedIds).isEmpty();
+        }
+    }
+
+    private static void verifyAuditEntries(AdminClient admin) throws InterruptedException {
+        // The lifts concern a principal that was not contained. They filled the metadata log up to a checkpoint.
+        assertThat(StoredIncident.countBy(admin.getList("/v1/audit"), "/action"))
+                .isEqualTo(Map.of(
+                        "repair.create", 6L,
+                        "repair.resubmit", 2L,
+                        "worklist.sign_off", 4L,
+                        "containment.create", 2L,
+                        "containment.lift", 99L,
+                        "token.create", 4L,
+                        "token.revoke", 2L,
+                        "checkpoint.create", 1L));
+    }
+
+    private static void verifyContainments(ScriptCluster script) throws InterruptedException {
+        script.cluster()
+                .getAdminClient()
+                .pollUntil(
+                        "/v1/containments",
+                        status -> status.path("held_effects").asInt(0) == 4
+                                && status.findValuesAsString("tainted_requests").equals(List.of("2", "2")));
+        for (StoredIncident incident : INCIDENTS) {
+            assertThat(script.tryCommand("oscar" + incident.suffix(), "k", Op.set("rate", 1))
+                            .getError())
+                    .isEqualTo("principal_contained");
+        }
+    }
+
+    /** Applies the stored plans, and undoes the contained principals with new repairs. */
+    private static void finishIncidents(ScriptCluster script) throws InterruptedException {
+        int epoch = 4;
+        for (StoredIncident incident : INCIDENTS) {
+            RepairStatus plan = isIncidentOlderThan(Duration.ofDays(7).minusHours(1))
+                    ? script.cluster().plan(Selector.ofPrincipal("eve" + incident.suffix()))
+                    : script.cluster().getAdminClient().awaitRepair(incident.getPlanId(), RepairStatus::isPlanned);
+            assertThat(script.cluster().apply(plan.getId()).getEpoch()).isEqualTo(++epoch);
+            incident.verifyPlanIsApplied(script);
+
+            RepairStatus repair = script.cluster().repair(Selector.ofPrincipal("oscar" + incident.suffix()));
+
+            assertThat(repair.getEpoch()).isEqualTo(++epoch);
+            assertThat(script.getFields("s0", "contained" + incident.suffix())).isEmpty();
+            assertThat(StoredIncident.countBy(script.getList(repair, "effects"), "/status"))
+                    .isEqualTo(Map.of("cancelled", 2L));
+        }
+    }
+
+    private static boolean isIncidentOlderThan(Duration age) {
+        return Instant.now().isAfter(INCIDENT_TIME.plus(age));
+    }
+
     /** Leaves a finished repair and an attack in a checkpoint, and further commands in the replicated log only. */
     private void writeData() throws InterruptedException {
-        try (ScriptCluster script = startCluster()) {
+        try (ScriptCluster script = startCluster(Map.of())) {
             script.runCommand(
                     "ada", "k", Op.set("rate", 80), Op.set("city", "Tromsø"), Op.send("k", Op.add("total", 1)));
             script.runCommand("mallory", "k", Op.set("rate", 500), Op.emit("email", 0));
@@ -64,7 +160,7 @@ class StoredDataTest {
     }
 
     private void verifyData() throws InterruptedException {
-        try (ScriptCluster script = startCluster()) {
+        try (ScriptCluster script = startCluster(Map.of())) {
             assertThat(script.getFields("s0", "k")).isEqualTo(Map.of("rate", 900, "city", "Tromsø"));
             assertThat(script.getFields("s1", "k")).isEqualTo(Map.of("total", 1_101));
             RepairStatus first = script.cluster().getAdminClient().getRepair("1");
@@ -80,7 +176,7 @@ class StoredDataTest {
     }
 
     /** The cluster file is new each time, because ports and paths differ. The history never expires. */
-    private ScriptCluster startCluster() throws InterruptedException {
+    private ScriptCluster startCluster(Map<String, String> applicationSettings) throws InterruptedException {
         ClusterSpec.Builder spec = ClusterSpec.builder(ScriptApplication.NAME)
                 .service("s0", 1)
                 .service("s1", 1)
@@ -94,7 +190,7 @@ class StoredDataTest {
         new ClusterFile(
                         "stored-data",
                         file.application(),
-                        file.applicationSettings(),
+                        applicationSettings,
                         file.settings(),
                         file.adminTokenFile(),
                         file.nodes(),
