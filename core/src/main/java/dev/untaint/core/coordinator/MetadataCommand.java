@@ -2,6 +2,7 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.codec.VersionedCodec;
 import dev.untaint.core.record.ResubmissionProgress;
@@ -84,13 +85,18 @@ public sealed interface MetadataCommand {
     /** Changes the containments or the resubmissions. */
     sealed interface PolicyCommand extends MetadataCommand {}
 
+    /** With {@code refusesNarrowing}, it conflicts if the principal is contained from an earlier time. */
     @Tag(40)
-    record Contain(String principal, long fromMillis, long timeMillis) implements PolicyCommand {}
+    record Contain(
+            String principal,
+            long fromMillis,
+            long timeMillis,
+            @Since(4) boolean refusesNarrowing) implements PolicyCommand {}
 
     @Tag(41)
     record Lift(String principal) implements PolicyCommand {}
 
-    /** The closure of a containment cannot be traced. */
+    /** Only logs of schema version 3 have this. It still counts as a change of the policy, and releases nothing. */
     @Tag(42)
     record RecordUntraced(long containmentId, String problem) implements PolicyCommand {}
 

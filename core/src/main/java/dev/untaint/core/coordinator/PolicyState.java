@@ -81,6 +81,9 @@ public final class PolicyState {
             return new Conflict(
                     "the limit of " + MAX_CONTAINMENTS + " contained principals is reached; lift one first");
         }
+        if (current != null && contain.fromMillis() > current.fromMillis() && contain.refusesNarrowing()) {
+            return new Conflict("the principal is contained from an earlier time; a later from needs a confirmation");
+        }
         if (current == null || current.fromMillis() != contain.fromMillis() || !current.isTraced()) {
             containments.put(
                     contain.principal(),

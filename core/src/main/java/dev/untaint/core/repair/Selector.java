@@ -1,5 +1,6 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
@@ -15,13 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param toMillis inclusive
  * @param requestIds sorted
  * @param traceIds sorted
+ * @param excludedIds sorted; the requests that the administrator excluded as honest. They do not affect
+ *     {@link #matches}, since {@code requestIds} lacks them. Once the repair commits, no containment marks them.
  */
 public record Selector(
         @Nullable String principal,
         long fromMillis,
         long toMillis,
         long @Nullable [] requestIds,
-        @Nullable List<TraceId> traceIds) {
+        @Nullable List<TraceId> traceIds,
+        @Since(4) long @Nullable [] excludedIds) {
+
+    public Selector(
+            @Nullable String principal,
+            long fromMillis,
+            long toMillis,
+            long @Nullable [] requestIds,
+            @Nullable List<TraceId> traceIds) {
+        this(principal, fromMillis, toMillis, requestIds, traceIds, null);
+    }
 
     public boolean matches(RequestInfo request) {
         long timeMillis = Ids.getTimeMillis(request.id());

@@ -76,7 +76,7 @@ final class ContainmentEndpoints {
                 "containment.create",
                 "principal " + principal,
                 from == null ? "" : "from " + Json.formatTime(fromMillis),
-                new MetadataCommand.Contain(principal, fromMillis, nowMillis));
+                new MetadataCommand.Contain(principal, fromMillis, nowMillis, true));
         respondWithStatus(context);
     }
 

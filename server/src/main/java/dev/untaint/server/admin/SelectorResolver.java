@@ -104,7 +104,8 @@ final class SelectorResolver {
                         LongStream.concat(Arrays.stream(markedIds), expiredIds)
                                 .sorted()
                                 .toArray(),
-                        base.traceIds()),
+                        base.traceIds(),
+                        excludedIds.longStream().sorted().toArray()),
                 new Counts(
                         markedIds.length,
                         matches.size() - (long) markedIds.length,
@@ -211,11 +212,14 @@ final class SelectorResolver {
                         .filter(name -> !knownHandlers.contains(name))
                         .toList());
         Set<String> handlers = new HashSet<>(exclusions.getHandlers());
-        return findDescendants(
+        LongSet excludedIds = findDescendants(
                 family,
                 request -> Arrays.binarySearch(requestIds, request.id) >= 0
                         || traceIds.contains(request.traceId)
                         || handlers.contains(request.getQualifiedHandler()));
+        // A containment may mark a named request that lies outside the selection.
+        Arrays.stream(requestIds).forEach(excludedIds::add);
+        return excludedIds;
     }
 
     /** Returns the ids of the requests that satisfy {@code condition}, and of their descendants. */

@@ -38,7 +38,7 @@ public final class Responder {
     /** Contains {@code principal}, which must never have been contained, and calls back once that is durable. */
     public void containPrincipal(String principal, Runnable onDurable) {
         pendingCount++;
-        administrator.submit(new MetadataCommand.Contain(principal, 0, 0), _ -> {
+        administrator.submit(new MetadataCommand.Contain(principal, 0, 0, true), _ -> {
             containedPrincipals.add(principal);
             pollContainment(principal);
             onDurable.run();
