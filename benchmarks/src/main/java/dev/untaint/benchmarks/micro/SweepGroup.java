@@ -8,6 +8,7 @@ import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.Shard;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,14 @@ final class SweepGroup implements Network {
     private void sendDirective(List<StreamMessage.Commit> commits, StreamMessage.@Nullable Feed feed) {
         stamp = stamp.next();
         shard.accept(new StreamMessage.ShardDirective(
-                stamp, 1, commits.size(), commits, null, feed, StreamMessage.ShardLayout.INITIAL, Policy.EMPTY));
+                stamp,
+                1,
+                commits.size(),
+                commits,
+                null,
+                feed,
+                StreamMessage.ShardLayout.INITIAL,
+                Policy.EMPTY,
+                WorkShare.IDLE));
     }
 }

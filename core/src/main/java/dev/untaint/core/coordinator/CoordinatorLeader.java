@@ -6,16 +6,20 @@ import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.WorkShare;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The leader role of the metadata group for one term: proposes commands, and sends the groups their directives. */
 final class CoordinatorLeader {
     private static final long DIRECTIVE_MILLIS = 150;
+    private static final long WORK_SHARE_DIRECTIVE_MILLIS = 40;
 
     /** However short the retention, a closure outlives every call that was in flight at its activation. */
     private static final long MIN_CLOSURE_LIFETIME_MILLIS = 3_600_000;
@@ -30,6 +34,7 @@ final class CoordinatorLeader {
     private final PolicyControl policy;
     private final ReconcileLoop loop;
 
+    private @Nullable ThroughputController throughput;
     private List<Object> sentVersion = List.of();
     private long directiveMillis;
 
@@ -104,10 +109,25 @@ final class CoordinatorLeader {
         scheduler.reconcile();
         policy.reconcile();
         monitor.recordProgress(term.number);
-        sendDirectives();
+        sendDirectives(updateWorkShare());
     }
 
-    private void sendDirectives() {
+    private WorkShare updateWorkShare() {
+        if (!scheduler.isWorking()) {
+            throughput = null;
+            return WorkShare.IDLE;
+        }
+        long now = node.getMonotonicMillis();
+        if (throughput == null) {
+            throughput = new ThroughputController(now);
+        }
+        throughput.updateShare(
+                groups.streamReports().map(ControlMessage.GroupReport::load).reduce(LiveLoad.NONE, LiveLoad::merge),
+                now);
+        return throughput.getShare();
+    }
+
+    private void sendDirectives(WorkShare workShare) {
         Repair last = state.findLastCommitted();
         Repair.Committed commit = last == null ? null : last.findCommit();
         ControlMessage.Decision decision = last == null || commit == null
@@ -123,7 +143,8 @@ final class CoordinatorLeader {
                 policyDirective,
                 controls.stream().map(RunControl::getVersion).toList());
         long now = node.getMonotonicMillis();
-        if (version.equals(sentVersion) && now - directiveMillis < DIRECTIVE_MILLIS) {
+        if (version.equals(sentVersion)
+                && now - directiveMillis < (workShare.isIdle() ? DIRECTIVE_MILLIS : WORK_SHARE_DIRECTIVE_MILLIS)) {
             return;
         }
         sentVersion = version;
@@ -149,7 +170,7 @@ final class CoordinatorLeader {
                 }
             }
             var directive = new ControlMessage.GroupDirective(
-                    stamp, decision, runs, expireBeforeMillis, obsoleteEpoch, layout, policyDirective);
+                    stamp, decision, runs, expireBeforeMillis, obsoleteEpoch, layout, policyDirective, workShare);
             int leaderNodeId = groups.findLiveLeader(group);
             if (leaderNodeId >= 0) {
                 node.send(leaderNodeId, directive);

@@ -46,6 +46,11 @@ final class RepairScheduler {
         return runs.get(repairId);
     }
 
+    /** Returns whether a repair is being applied, or a plan traced for the first time. */
+    boolean isWorking() {
+        return state.findCurrent() != null || runs.values().stream().anyMatch(run -> run.getCompleteCounts() == null);
+    }
+
     boolean isProposing() {
         return proposing;
     }

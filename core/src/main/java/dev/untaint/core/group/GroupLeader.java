@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupLeader {
     private static final long REPORT_MILLIS = 200;
 
+    /** While a repair works, the coordinator paces it by the load in the reports. */
+    private static final long LOAD_REPORT_MILLIS = 40;
+
     /** After this long without a directive, reports go to every node of the metadata group. */
     private static final long COORDINATOR_TIMEOUT_MILLIS = 600;
 
@@ -199,7 +202,8 @@ final class GroupLeader {
                         Arrays.stream(run.batchCounts()).sum()));
             }
         }
-        if (decisiveState.equals(reportedState) && now - reportMillis < REPORT_MILLIS) {
+        long intervalMillis = participant.getWorkShare().isIdle() ? REPORT_MILLIS : LOAD_REPORT_MILLIS;
+        if (decisiveState.equals(reportedState) && now - reportMillis < intervalMillis) {
             return;
         }
         reportedState = decisiveState;

@@ -6,6 +6,8 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.GroupDirective;
 import dev.untaint.core.message.ControlMessage.RunDirective;
 import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.WorkShare;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,7 +28,14 @@ final class RepairParticipant {
     private final RecentMembersCache recentMembers;
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
     private GroupDirective directive = new GroupDirective(
-            Stamp.ZERO, null, List.of(), 0, 0, LayoutState.INITIAL, ControlMessage.PolicyDirective.EMPTY);
+            Stamp.ZERO,
+            null,
+            List.of(),
+            0,
+            0,
+            LayoutState.INITIAL,
+            ControlMessage.PolicyDirective.EMPTY,
+            WorkShare.IDLE);
 
     /** The run whose tracer fills the feeds. It outlives its entry in {@link #runs} once it is prepared. */
     private Stamp feedRunId = Stamp.ZERO;
@@ -55,6 +64,10 @@ final class RepairParticipant {
     /** Returns whether the coordinator directs no run, commit or layout transfer, and none is left to finish. */
     boolean isIdle() {
         return !active && directive.runs().isEmpty() && directive.layout().transfer() == null;
+    }
+
+    WorkShare getWorkShare() {
+        return directive.workShare();
     }
 
     @Nullable TraceRun findRun(Stamp runId) {
@@ -114,16 +127,20 @@ final class RepairParticipant {
             if (active) {
                 session.closeIfUnresponsive(fence);
             }
-            session.sendDirective(fence, feedEpoch, active, recentMembers);
+            session.sendDirective(fence, feedEpoch, active, getWorkShare(), recentMembers);
         }
         for (TraceRun run : runs.values()) {
             run.reconcile(sessions);
             if (run.getDriver() != feedDriver) {
-                run.getDriver().advance(List.of(), false);
+                run.getDriver().advance(List.of(), false, run.selectShare(getWorkShare()));
             }
         }
         if (feedDriver != null) {
-            feedDriver.advance(sessions, fixed != null);
+            // Once the closure is final, a shard that needs a feed serves nothing until it has it.
+            feedDriver.advance(
+                    sessions,
+                    fixed != null,
+                    fixed == null && staging != null ? staging.selectShare(getWorkShare()) : WorkShare.FULL);
         }
         expiry.reconcile(directive, sessions);
     }
@@ -188,7 +205,8 @@ final class RepairParticipant {
                 prepared == null ? null : prepared.attempt(),
                 createFinishReport(),
                 layout,
-                policy);
+                policy,
+                sessions.stream().map(ShardSession::getLoad).reduce(LiveLoad.NONE, LiveLoad::merge));
     }
 
     private ControlMessage.FinishReport createFinishReport() {

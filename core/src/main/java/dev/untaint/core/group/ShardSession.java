@@ -5,6 +5,8 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamMessage.ShardStatus;
+import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.WorkShare;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,10 @@ final class ShardSession {
         return status == null ? StreamMessage.PolicyStatus.EMPTY : status.policy();
     }
 
+    LiveLoad getLoad() {
+        return status == null || isDown() ? LiveLoad.NONE : status.load();
+    }
+
     void discardFeed() {
         feed = null;
     }
@@ -99,6 +105,7 @@ final class ShardSession {
             @Nullable Stamp fence,
             int feedEpoch,
             boolean repairActive,
+            WorkShare workShare,
             Supplier<StreamMessage.RecentMembers> recentMembers) {
         StreamState state = stream.getState();
         if (!state.open()) {
@@ -133,9 +140,13 @@ final class ShardSession {
                 || directive == null
                 || directive.epoch() != epoch
                 || directive.policy().version() != term.state.getPolicy().version()
+                || directive.workShare().isIdle() != workShare.isIdle()
                 || !layout.equals(directive.layout())
                 || !Objects.equals(feedState, directive.feed())
-                || now - directiveMillis >= (repairActive || lagging ? ACTIVE_RESEND_MILLIS : IDLE_RESEND_MILLIS)) {
+                || now - directiveMillis
+                        >= (repairActive || lagging || !workShare.isIdle()
+                                ? ACTIVE_RESEND_MILLIS
+                                : IDLE_RESEND_MILLIS)) {
             directive = new ShardDirective(
                     term.createStamp(),
                     writerEpoch,
@@ -144,7 +155,8 @@ final class ShardSession {
                     fence,
                     feedState,
                     layout,
-                    term.state.getPolicy());
+                    term.state.getPolicy(),
+                    workShare);
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

@@ -8,6 +8,7 @@ import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunSetup;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.trace.TraceJob;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +41,7 @@ final class TraceRun {
     private RunDirective directive;
     private long startedRound;
     private long roundStartMillis;
+    private int stagingRoundCount;
     private int flushedBatchCount;
     private boolean flushTimerPending;
     private int savedBatchCount;
@@ -83,6 +85,16 @@ final class TraceRun {
         return directive.phase() != RunPhase.TRACE;
     }
 
+    /**
+     * Returns this run's share, given the coordinator's. Commands wait for a fenced round, and effects for a
+     * containment's. Each further staging round doubles the share, so that the tracer catches up with any traffic.
+     */
+    WorkShare selectShare(WorkShare share) {
+        return directive.attempt() != null || setup.repairId() < 0
+                ? WorkShare.FULL
+                : share.multiply(Math.pow(2, Math.max(0, stagingRoundCount - 1)));
+    }
+
     void onMembers(int group, ControlMessage.Members message) {
         if (exchange.accept(group, message)) {
             driver.addMembers(message.batch());
@@ -99,6 +111,7 @@ final class TraceRun {
         if (startedRound != directive.round()
                 && (attempt == null || sessions.stream().allMatch(session -> session.isFenced(attempt)))) {
             startedRound = directive.round();
+            stagingRoundCount += directive.phase() == RunPhase.STAGE ? 1 : 0;
             roundStartMillis = term.node.getMonotonicMillis();
             driver.setEndOffset(term.state.getHistory().getEndOffset());
         } else if (startedRound != directive.round() && driver.isIdle()) {

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.trace.TraceInput;
 import dev.untaint.core.trace.TraceJob;
 import dev.untaint.core.trace.TraceOutput;
@@ -40,6 +41,9 @@ final class TracerDriver {
     private long endOffset;
     private long tracedOffset = -1;
     private long callCount;
+    private long callStartMillis;
+    private long callEndMillis;
+    private boolean pauseTimerPending;
     private boolean running;
     private boolean feedsPaused;
 
@@ -120,14 +124,14 @@ final class TracerDriver {
     }
 
     /**
-     * Starts the next call if there is work.
+     * Starts the next call if there is work, and the pause that {@code share} demands has passed.
      *
      * @param sessions the shards whose feeds this tracer fills
      * @param closureFinal the repair is prepared or committed, so only incomplete feeds need the tracer
      */
-    void advance(Collection<ShardSession> sessions, boolean closureFinal) {
+    void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
         Tracer activeTracer = tracer;
-        if (running || activeTracer == null) {
+        if (running || activeTracer == null || isPausing(share)) {
             return;
         }
         boolean tracing = !isIdle();
@@ -156,6 +160,7 @@ final class TracerDriver {
         TraceInput input = new TraceInput(endOffset, repairEndOffset, pendingMembers, restarted, ready);
         pendingMembers = new ArrayList<>();
         running = true;
+        callStartMillis = term.node.getMonotonicMillis();
         term.submitRead(() -> activeTracer.advance(input), result -> onResult(input, result, feeds), error -> {
             failure = "the tracer of log group " + term.node.getGroup() + " failed: " + error;
             term.loop.requestRun();
@@ -163,8 +168,25 @@ final class TracerDriver {
         });
     }
 
+    private boolean isPausing(WorkShare share) {
+        long pauseMillis = share.getPauseMillis(callEndMillis - callStartMillis);
+        long remainingMillis = callEndMillis + pauseMillis - term.node.getMonotonicMillis();
+        if (pauseMillis == 0 || remainingMillis <= 0) {
+            return false;
+        }
+        if (!pauseTimerPending) {
+            pauseTimerPending = true;
+            term.node.environment().clock().schedule(remainingMillis, () -> {
+                pauseTimerPending = false;
+                term.loop.requestRun();
+            });
+        }
+        return true;
+    }
+
     private void onResult(TraceInput input, TraceOutput result, Map<Integer, ShardFeed> feeds) {
         running = false;
+        callEndMillis = term.node.getMonotonicMillis();
         callCount++;
         tracedOffset = input.endOffset();
         output = result;

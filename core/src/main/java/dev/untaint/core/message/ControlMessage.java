@@ -4,10 +4,12 @@ import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.resubmission.Footprint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,8 @@ public sealed interface ControlMessage extends Message {
             long expireBeforeMillis,
             int obsoleteEpoch,
             LayoutState layout,
-            PolicyDirective policy)
+            PolicyDirective policy,
+            WorkShare workShare)
             implements ControlMessage {}
 
     /** {@code done} is false while the coordinator waits for the shards. */
@@ -85,7 +88,8 @@ public sealed interface ControlMessage extends Message {
             @Nullable Stamp prepared,
             FinishReport finish,
             LayoutReport layout,
-            PolicyReport policy)
+            PolicyReport policy,
+            LiveLoad load)
             implements ControlMessage {}
 
     /**

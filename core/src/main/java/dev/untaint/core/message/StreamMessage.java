@@ -8,7 +8,9 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.resubmission.Candidate;
 import dev.untaint.core.resubmission.FieldWrites;
 import java.util.List;
@@ -115,7 +117,8 @@ public sealed interface StreamMessage extends Message {
             @Nullable Stamp fence,
             @Nullable Feed feed,
             ShardLayout layout,
-            Policy policy)
+            Policy policy,
+            WorkShare workShare)
             implements FromGroup {}
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
@@ -152,7 +155,8 @@ public sealed interface StreamMessage extends Message {
             int loadedEpoch,
             long repairProgress,
             String problem,
-            PolicyStatus policy)
+            PolicyStatus policy,
+            LiveLoad load)
             implements FromShard {}
 
     /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */

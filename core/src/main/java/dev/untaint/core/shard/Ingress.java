@@ -59,8 +59,9 @@ final class Ingress {
         @Override
         public void respond(Call call, CallOutput output) {
             countRequest(-1, call.input.length);
-            limiter.release(
-                    Math.max(0, context.getMonotonicMillis() - startMillis - call.pausedMillis), call.saturated);
+            long latencyMillis = context.getMonotonicMillis() - startMillis;
+            loadMeter.recordRequest(latencyMillis);
+            limiter.release(Math.max(0, latencyMillis - call.pausedMillis), call.saturated);
             int epoch = call.epoch == Call.NO_EPOCH ? session.repair.getEpoch() : call.epoch;
             onResponse.accept(new IngressResponse(output, call.request.id(), epoch, call.underRepair));
         }
@@ -87,6 +88,8 @@ final class Ingress {
             }
         }
     }
+
+    final LoadMeter loadMeter = new LoadMeter();
 
     private final Session session;
     private final ShardContext context;
@@ -131,6 +134,7 @@ final class Ingress {
     }
 
     void onTick(long nowMillis) {
+        loadMeter.onTick(nowMillis, session.repair.getWorkShare());
         if (nowMillis >= windowEndMillis) {
             windowEndMillis = nowMillis + ConcurrencyLimiter.WINDOW_MILLIS;
             ConcurrencyLimiter.endWindows(limiters.values(), nowMillis);

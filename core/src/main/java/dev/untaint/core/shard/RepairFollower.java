@@ -8,6 +8,7 @@ import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.WorkShare;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +70,10 @@ final class RepairFollower {
 
     boolean isCaughtUp() {
         return caughtUp;
+    }
+
+    WorkShare getWorkShare() {
+        return directive == null ? WorkShare.IDLE : directive.workShare();
     }
 
     /** Effects are held together with commands. */
@@ -249,6 +254,7 @@ final class RepairFollower {
                 loadedEpoch,
                 progress + session.recovery.getPageCount(),
                 problem.isEmpty() ? feed.getProblem() : problem,
-                session.policy.reportStatus()));
+                session.policy.reportStatus(),
+                session.ingress.loadMeter.getLoad(getWorkShare())));
     }
 }

@@ -1,11 +1,14 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.repair.WorkShare;
+
 /**
  * Puts live calls before the work of an activated repair. That work runs in slices, between which the event loop serves
  * the network, and it pauses while the log or the store lags. Owner thread only.
  *
  * <p>A slice lasts as long as the pause before it did, so the repair gets about half of a busy loop. During the ramp-up
  * it gets a quarter, because the calls that the fence held are due then, and compiler threads take the spare cores.
+ * A further pause after each slice slows all this to the coordinator's {@link WorkShare}.
  */
 final class RepairPacer {
     private static final long RAMP_UP_MILLIS = 300;
@@ -37,6 +40,7 @@ final class RepairPacer {
     private long remainingMillis = MIN_SLICE_MILLIS;
     private long remainingUnits = RAMP_UP_SLICE_UNITS;
     private long deadlineMillis;
+    private long sliceMillis = MIN_SLICE_MILLIS;
     private long pauseStartMillis;
     private boolean paused;
 
@@ -65,7 +69,7 @@ final class RepairPacer {
         long pendingRecordCount = stream.getLastPosition() - stream.getDurablePosition();
         if (remainingUnits <= 0 || nowMillis >= deadlineMillis) {
             long pauseMillis = isRampingUp(nowMillis) ? RAMP_UP_PAUSES_PER_SLICE * MIN_SLICE_MILLIS : MIN_PAUSE_MILLIS;
-            session.schedule(pauseMillis, this::startSlice);
+            session.schedule(pauseMillis, this::endPause);
         } else if (stream.getBacklogBytes() + pendingRecordCount * RECORD_OVERHEAD_BYTES >= MAX_LOG_BACKLOG_BYTES) {
             stream.runWhenDurable(stream.getDurablePosition() + 1, this::scheduleSlice);
         } else if (session.storeWriter.getBacklogBytes() >= MAX_STORE_BACKLOG_BYTES) {
@@ -88,16 +92,27 @@ final class RepairPacer {
     }
 
     private void scheduleSlice() {
-        session.schedule(0, this::startSlice);
+        session.schedule(0, this::endPause);
     }
 
-    private void startSlice() {
-        long nowMillis = context.getMonotonicMillis();
-        boolean rampingUp = isRampingUp(nowMillis);
-        long pauseMillis = nowMillis - pauseStartMillis;
+    private void endPause() {
+        long pauseMillis = context.getMonotonicMillis() - pauseStartMillis;
+        // Held commands wait for this work, if they belong to a later repair.
+        WorkShare share = session.repair.isHoldingCommands() ? WorkShare.FULL : session.repair.getWorkShare();
+        long delayMillis = share.getPauseMillis(sliceMillis + Math.min(pauseMillis, MAX_SLICE_MILLIS));
+        if (delayMillis == 0) {
+            startSlice(pauseMillis);
+        } else {
+            session.schedule(delayMillis, () -> startSlice(pauseMillis));
+        }
+    }
+
+    private void startSlice(long pauseMillis) {
+        boolean rampingUp = isRampingUp(context.getMonotonicMillis());
         paused = false;
-        remainingMillis = Math.clamp(
+        sliceMillis = Math.clamp(
                 rampingUp ? pauseMillis / RAMP_UP_PAUSES_PER_SLICE : pauseMillis, MIN_SLICE_MILLIS, MAX_SLICE_MILLIS);
+        remainingMillis = sliceMillis;
         remainingUnits = rampingUp ? RAMP_UP_SLICE_UNITS : MAX_SLICE_UNITS;
         resumeWork();
     }

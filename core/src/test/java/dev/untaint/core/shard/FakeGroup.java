@@ -13,6 +13,7 @@ import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.StoreLayout;
 import java.util.ArrayList;
@@ -157,7 +158,8 @@ final class FakeGroup {
                 fence,
                 feed,
                 StreamMessage.ShardLayout.INITIAL,
-                Policy.EMPTY);
+                Policy.EMPTY,
+                WorkShare.IDLE);
     }
 
     void send(Message message) {

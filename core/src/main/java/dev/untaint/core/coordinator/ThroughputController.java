@@ -1,0 +1,73 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.WorkShare;
+
+/**
+ * Slows the work of repairs until the cluster's clients lose only {@link #TARGET_LOSS} of their throughput. It measures
+ * that loss, not a resource, so it needs no knowledge of which nodes share cores or disks: see
+ * journal/repair-pacing.md. It lasts while repairs work, on the owner thread.
+ *
+ * <p>Clients that wait for the cluster keep as many requests in progress as before. If fewer are in progress, the
+ * demand itself has fallen in that proportion, which is no loss.
+ */
+final class ThroughputController {
+    /** Half of the promised limit. The rest covers the fence, and the time that the controller takes to react. */
+    private static final double TARGET_LOSS = 0.15;
+
+    /** The change of the share's logarithm per second, for each unit of loss beyond the target. */
+    private static final double GAIN_PER_SECOND = 8;
+
+    /** A repair ends even if the loss has another cause. */
+    private static final double MIN_LOG_SHARE = Math.log(0.02);
+
+    /** Above the full share, so that a collection or a failover does not slow the repair. */
+    private static final double MAX_LOG_SHARE = 0.5;
+
+    private static final double CONCURRENCY_SMOOTHING_SECONDS = 0.5;
+    private static final double MAX_STEP_SECONDS = 0.2;
+
+    /** The baseline counts random arrivals, so it is lowered by this many standard deviations. */
+    private static final double BASELINE_DEVIATIONS = 2;
+
+    /** Below this many requests per second, many measurements have none, so the loss counts in proportion. */
+    private static final double MIN_MEASURABLE_RATE = 30;
+
+    private double logShare;
+    private double concurrencyRatio = Double.NaN;
+    private long updateMillis;
+
+    ThroughputController(long nowMillis) {
+        updateMillis = nowMillis;
+    }
+
+    WorkShare getShare() {
+        return WorkShare.FULL.multiply(Math.exp(logShare));
+    }
+
+    /** {@code load} is the sum over all shards. */
+    void updateShare(LiveLoad load, long nowMillis) {
+        double seconds = Math.min((nowMillis - updateMillis) / 1e3, MAX_STEP_SECONDS);
+        updateMillis = nowMillis;
+        logShare = Math.clamp(
+                logShare + GAIN_PER_SECOND * seconds * (TARGET_LOSS - estimateLoss(load, seconds)),
+                MIN_LOG_SHARE,
+                MAX_LOG_SHARE);
+    }
+
+    private double estimateLoss(LiveLoad load, double seconds) {
+        double baselineSeconds = LiveLoad.BASELINE_MILLIS / 1e3;
+        double baselineCount = Math.max(0, load.baseline().requestsPerSecond()) * baselineSeconds;
+        double baselineRate = (baselineCount - BASELINE_DEVIATIONS * Math.sqrt(baselineCount)) / baselineSeconds;
+        if (baselineRate <= 0) {
+            return 0;
+        }
+        double ratio = (double) load.current().latencyMillisPerSecond()
+                / Math.max(1, load.baseline().latencyMillisPerSecond());
+        concurrencyRatio = Double.isNaN(concurrencyRatio)
+                ? ratio
+                : concurrencyRatio + (ratio - concurrencyRatio) * seconds / CONCURRENCY_SMOOTHING_SECONDS;
+        double demand = baselineRate * Math.min(1, concurrencyRatio);
+        return (demand - load.current().requestsPerSecond()) / Math.max(demand, MIN_MEASURABLE_RATE);
+    }
+}
