@@ -13,13 +13,16 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates every call under {@code /v1/}, and lets only operators change anything. Every node knows the root
- * token. The coordinator checks a named token at each call, so a revocation needs no cache to expire.
+ * token. The coordinator checks a named token at each call, after it has confirmed that it still leads, so a
+ * revocation holds on every node once it is acknowledged.
  */
 final class AccessControl {
     static final String SCHEME = "Bearer ";
@@ -33,7 +36,11 @@ final class AccessControl {
 
     private static final String IDENTITY_PATH = "/v1/identity";
     private static final String IDENTITY_ATTRIBUTE = "identity";
+    private static final String TOKEN_ATTRIBUTE = "token";
     private static final String OPERATOR = Json.formatConstant(AdminToken.Role.OPERATOR);
+
+    /** Covers two commits of the metadata group on slow disks. */
+    private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(2);
 
     /** The owner of a call's token. */
     record Identity(String name, String role) {}
@@ -65,6 +72,30 @@ final class AccessControl {
         }
     }
 
+    /** Throws 401 if this node authenticated the call with a named token that is not among {@code tokens}. */
+    static void requireUnrevoked(Context context, List<AdminToken> tokens) {
+        String hash = context.attribute(TOKEN_ATTRIBUTE);
+        if (hash != null && findOwner(tokens, hash) == null) {
+            throw createUnauthorized(context);
+        }
+    }
+
+    private static ApiException createUnauthorized(Context context) {
+        context.header(Header.WWW_AUTHENTICATE, SCHEME.strip());
+        return new ApiException(
+                HttpStatus.UNAUTHORIZED,
+                "unauthorized",
+                "the call needs the header Authorization: Bearer TOKEN, with a valid token");
+    }
+
+    private static @Nullable Identity findOwner(List<AdminToken> tokens, String secretHash) {
+        return tokens.stream()
+                .filter(token -> token.secretHash().equals(secretHash))
+                .map(token -> new Identity(token.name(), Json.formatConstant(token.role())))
+                .findAny()
+                .orElse(null);
+    }
+
     /** A secret has 256 random bits, so a fast hash without salt cannot be reversed by search. */
     static String hashSecret(String secret) {
         try {
@@ -78,11 +109,7 @@ final class AccessControl {
     private void checkCall(Context context) throws IOException {
         Identity identity = findIdentity(context, Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), ""));
         if (identity == null) {
-            context.header(Header.WWW_AUTHENTICATE, SCHEME.strip());
-            throw new ApiException(
-                    HttpStatus.UNAUTHORIZED,
-                    "unauthorized",
-                    "the call needs the header Authorization: Bearer TOKEN, with a valid token");
+            throw createUnauthorized(context);
         }
         context.attribute(IDENTITY_ATTRIBUTE, identity);
         if ((Routing.isGroupCall(context) || context.path().startsWith(INTERNAL_PATH))
@@ -105,15 +132,10 @@ final class AccessControl {
             return null;
         }
         String hash = hashSecret(authorization.substring(SCHEME.length()));
+        context.attribute(TOKEN_ATTRIBUTE, hash);
         try {
-            return local
-                    .readCoordinator(
-                            coordinator -> coordinator.getAdminRecords().listTokens())
-                    .stream()
-                    .filter(token -> token.secretHash().equals(hash))
-                    .map(token -> new Identity(token.name(), Json.formatConstant(token.role())))
-                    .findAny()
-                    .orElse(null);
+            local.confirmLeadership(context);
+            return findOwner(local.listTokens(), hash);
         } catch (ApiException error) {
             if (LeaderClient.isForwarded(context)) {
                 throw error;
@@ -123,8 +145,8 @@ final class AccessControl {
     }
 
     private @Nullable Identity askCoordinator(String authorization) throws IOException {
-        try (InputStream body = leaders.callAs(
-                authorization, LeaderClient.COORDINATOR, "GET", IDENTITY_PATH, null, LeaderClient.SHORT_TIMEOUT)) {
+        try (InputStream body =
+                leaders.callAs(authorization, LeaderClient.COORDINATOR, "GET", IDENTITY_PATH, null, IDENTITY_TIMEOUT)) {
             return Json.MAPPER.readValue(body, Identity.class);
         } catch (ApiException error) {
             if (error.getStatus() == HttpStatus.UNAUTHORIZED) {

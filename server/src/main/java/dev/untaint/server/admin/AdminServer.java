@@ -47,6 +47,7 @@ public final class AdminServer implements AutoCloseable {
             config.http.compressionStrategy = CompressionStrategy.NONE;
             AdminTls.configureServer(config, cluster.get(), replicas.getNodeName());
             ConsoleFiles.register(config);
+            ResponseFraming.register(config, replicas.getDataDirectory());
             registerRoutes(config.routes, cluster);
         });
     }

@@ -22,7 +22,7 @@ record AdminServices(
     static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
-        Routing routing = new Routing(replicas.getContext(), leaders);
+        Routing routing = new Routing(replicas.getContext(), local, leaders);
         GroupCalls groups = new GroupCalls(routing, leaders);
         return new AdminServices(
                 replicas,

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.coordinator.AdminToken;
 import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
@@ -21,13 +22,23 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Lets the admin API's threads ask this node's state machines, which live on the owner thread. */
 final class LocalReplicas {
     private static final long TIMEOUT_SECONDS = 5;
+
+    /** A deposed coordinator delays a call for at most this long, before the call goes to the other replicas. */
+    private static final long BARRIER_TIMEOUT_SECONDS = 2;
+
     private static final int MAX_AUDIT_TEXT_LENGTH = 2_000;
 
+    private static final String CONFIRMED_ATTRIBUTE = "leadership-confirmed";
+
     private final NodeReplicas replicas;
+
+    /** Owner thread only. */
+    private @Nullable LeadershipBarrier barrier;
 
     LocalReplicas(NodeReplicas replicas) {
         this.replicas = replicas;
@@ -49,9 +60,34 @@ final class LocalReplicas {
                 .orElseThrow(() -> ApiException.createUnavailable("no two clocks of the metadata nodes agree"))));
     }
 
+    /**
+     * Throws 503 unless this node has led the metadata group since the call of {@code context} arrived. A coordinator
+     * that was paused or cut off still believes that it leads, and lacks what its successor has acknowledged.
+     */
+    void confirmLeadership(Context context) {
+        if (context.attribute(CONFIRMED_ATTRIBUTE) != null) {
+            return;
+        }
+        CompletableFuture<Boolean> confirmation = call(result -> {
+            Coordinator coordinator = getLeadingCoordinator();
+            if (barrier == null || !barrier.belongsTo(coordinator)) {
+                barrier = new LeadershipBarrier(coordinator);
+            }
+            result.complete(barrier.confirmLeadership());
+        });
+        if (!awaitResult(confirmation, BARRIER_TIMEOUT_SECONDS)) {
+            throw ApiException.createUnavailable("the coordinator changed");
+        }
+        context.attribute(CONFIRMED_ATTRIBUTE, true);
+    }
+
     /** Reads the coordinator, or throws 503 if this node does not lead the metadata group. */
     <T> T readCoordinator(Function<Coordinator, T> read) {
         return call(result -> result.complete(read.apply(getLeadingCoordinator())));
+    }
+
+    List<AdminToken> listTokens() {
+        return readCoordinator(coordinator -> coordinator.getAdminRecords().listTokens());
     }
 
     /** Reads the containments and resubmissions, or throws 503 if this node does not lead the metadata group. */
@@ -88,6 +124,8 @@ final class LocalReplicas {
 
     /** As {@link #submit(MetadataCommand)}, with an entry in the audit log in the name of the caller. */
     long submit(Context context, String action, String target, String details, MetadataCommand command) {
+        // A client can delay its body, and so its command, until after the revocation of its token.
+        AccessControl.requireUnrevoked(context, listTokens());
         return submitAs(AccessControl.getIdentity(context).name(), action, target, details, command);
     }
 
@@ -150,12 +188,16 @@ final class LocalReplicas {
                 result.completeExceptionally(error);
             }
         });
+        return awaitResult(result, TIMEOUT_SECONDS);
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result, long timeoutSeconds) {
         try {
-            return result.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            return result.get(timeoutSeconds, TimeUnit.SECONDS);
         } catch (ExecutionException error) {
             throw error.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(error);
         } catch (TimeoutException _) {
-            throw ApiException.createUnavailable("the replicated log did not commit within " + TIMEOUT_SECONDS + " s");
+            throw ApiException.createUnavailable("the replicated log did not commit within " + timeoutSeconds + " s");
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw ApiException.createUnavailable("this node is stopping");

@@ -30,16 +30,21 @@ final class Routing {
     private static final int ZSTD_LEVEL = 1;
 
     private final LogNodeContext node;
+    private final LocalReplicas local;
     private final LeaderClient leaders;
 
-    Routing(LogNodeContext node, LeaderClient leaders) {
+    Routing(LogNodeContext node, LocalReplicas local, LeaderClient leaders) {
+        this.local = local;
         this.node = node;
         this.leaders = leaders;
     }
 
-    /** {@code handler} throws 503 on a node that is not the coordinator. */
+    /** Runs {@code handler} on the coordinator, whose state then has all that was acknowledged before the call. */
     Handler onCoordinator(Duration timeout, Handler handler) {
-        return context -> runOnLeader(context, LeaderClient.COORDINATOR, timeout, handler);
+        return context -> runOnLeader(context, LeaderClient.COORDINATOR, timeout, _ -> {
+            local.confirmLeadership(context);
+            handler.handle(context);
+        });
     }
 
     /**
@@ -147,9 +152,12 @@ final class Routing {
         try {
             handler.handle(context);
         } catch (ApiException error) {
-            if (!error.isUnavailable() || LeaderClient.isForwarded(context)) {
+            if (!error.isUnavailable()
+                    || LeaderClient.isForwarded(context)
+                    || context.res().isCommitted()) {
                 throw error;
             }
+            context.res().resetBuffer(); // The leader's list starts at its first row again.
             leaders.forward(context, group, timeout);
         }
     }
