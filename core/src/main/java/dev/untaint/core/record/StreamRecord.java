@@ -121,5 +121,14 @@ public sealed interface StreamRecord {
             byte[] payload)
             implements RepairRecord {}
 
+    /**
+     * No client got the result of a query's attempt: the query restarted in a later epoch, or was aborted. The shard of
+     * the root call writes this, and the attempt's reads may be in any stream.
+     *
+     * @param epoch the epoch of the attempt plus 1, which is the first repair that it did not see
+     */
+    @Tag(40)
+    record QueryDiscarded(int epoch, long requestId) implements RepairRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -105,6 +105,6 @@ final class KeyHandover {
             queriesFlushed = true;
             session.queryBuffer.flush();
         }
-        return !session.queryBuffer.isCompressing();
+        return true;
     }
 }

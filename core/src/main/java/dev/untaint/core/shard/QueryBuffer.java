@@ -3,22 +3,38 @@ package dev.untaint.core.shard;
 import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the reads of queries, compresses them in the background, and appends them. Nothing waits for these records.
- * A crash loses the buffer, and under a backlog whole batches are dropped and counted.
+ * Collects the reads of queries, compresses them in the background, and appends them in order. No query waits for these
+ * records. A crash loses the buffer, and batches that the log does not keep up with are dropped and counted. Busy
+ * background threads lose nothing: the owner thread then compresses.
  */
 final class QueryBuffer {
     private static final int BATCH_OPS = 8_192;
     private static final long FLUSH_MILLIS = 500;
     private static final int MAX_COMPRESSIONS = 4;
-    private static final long MAX_LOG_BACKLOG_BYTES = 16 << 20;
+    private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+
+    /** Reads that no longer change, so two threads may compress them at once. */
+    private static final class Batch {
+        final QueryReads.Builder reads;
+        byte @Nullable [] compressedReads;
+
+        Batch(QueryReads.Builder reads) {
+            this.reads = reads;
+        }
+    }
 
     private final Session session;
     private final ShardContext context;
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private QueryReads.Builder reads = new QueryReads.Builder();
     private int opCount;
     private int compressionCount;
+    private long unacknowledgedBytes;
     private long lostCount;
     private long flushMillis;
 
@@ -27,12 +43,8 @@ final class QueryBuffer {
         this.context = context;
     }
 
-    boolean isEmpty() {
-        return reads.getReadCount() == 0 && compressionCount == 0;
-    }
-
     boolean isCompressing() {
-        return compressionCount > 0;
+        return !batches.isEmpty();
     }
 
     void add(QueryRead read) {
@@ -42,37 +54,91 @@ final class QueryBuffer {
         reads.add(read);
         opCount += Math.max(1, read.ops().size());
         if (opCount >= BATCH_OPS) {
-            flush();
+            startCompression();
+        }
+    }
+
+    /**
+     * Records that the reads of {@code call} and its callees reach no client, if it is the root of a query.
+     *
+     * @return the position that must be durable before a later attempt responds
+     */
+    long discardAttempt(Call call) {
+        return call.query && call.isRoot() && call.stepCount > 0 && context.options.trackingEnabled()
+                ? session.stream.append(new StreamRecord.QueryDiscarded(call.epoch + 1, call.request.id()))
+                : call.writePosition;
+    }
+
+    /** Discards the attempts before {@code epoch} that have a step left, at which they will restart. */
+    void discardAttemptsBefore(int epoch) {
+        for (Call call : session.calls.getCalls()) {
+            if (call.epoch < epoch && call.execution != null) {
+                discardAttempt(call);
+            }
         }
     }
 
     void onTick(long nowMillis) {
-        if (nowMillis >= flushMillis) {
-            flush();
+        if (nowMillis >= flushMillis && reads.getReadCount() > 0) {
+            startCompression();
         }
     }
 
+    /** Appends all reads so far, or the count of those that were dropped, before it returns. */
     void flush() {
-        if (reads.getReadCount() == 0) {
-            return;
+        if (reads.getReadCount() > 0) {
+            endBatch();
         }
-        QueryReads.Builder batch = reads;
+        while (!batches.isEmpty()) {
+            appendOldestBatch();
+        }
+        if (lostCount > 0) {
+            appendReads(QueryReads.encode(List.of()));
+        }
+    }
+
+    private Batch endBatch() {
+        batches.add(new Batch(reads));
         reads = new QueryReads.Builder();
         opCount = 0;
-        if (compressionCount >= MAX_COMPRESSIONS || session.stream.getBacklogBytes() > MAX_LOG_BACKLOG_BYTES) {
-            lostCount += batch.getReadCount();
-            context.count(Counter.QUERY_READS_LOST, batch.getReadCount());
+        return batches.getLast();
+    }
+
+    private void startCompression() {
+        if (Math.max(compressionCount, batches.size()) >= MAX_COMPRESSIONS) {
+            flush();
             return;
         }
+        Batch batch = endBatch();
         compressionCount++;
-        session.submit(batch::compress, this::appendBatch, error -> {
+        session.submit(batch.reads::compress, compressedReads -> onCompressed(batch, compressedReads), error -> {
             throw error;
         });
     }
 
-    private void appendBatch(byte[] compressedReads) {
+    private void onCompressed(Batch batch, byte[] compressedReads) {
         compressionCount--;
-        session.stream.append(new StreamRecord.QueryBatch(compressedReads, lostCount));
+        batch.compressedReads = compressedReads;
+        while (!batches.isEmpty() && batches.getFirst().compressedReads != null) {
+            appendOldestBatch();
+        }
+    }
+
+    private void appendOldestBatch() {
+        Batch batch = batches.removeFirst();
+        if (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
+            lostCount += batch.reads.getReadCount();
+            context.count(Counter.QUERY_READS_LOST, batch.reads.getReadCount());
+        } else {
+            appendReads(batch.compressedReads != null ? batch.compressedReads : batch.reads.compress());
+        }
+    }
+
+    private void appendReads(byte[] compressedReads) {
+        int byteCount = compressedReads.length;
+        long position = session.stream.append(new StreamRecord.QueryBatch(compressedReads, lostCount));
         lostCount = 0;
+        unacknowledgedBytes += byteCount;
+        session.stream.runWhenDurable(position, () -> unacknowledgedBytes -= byteCount);
     }
 }

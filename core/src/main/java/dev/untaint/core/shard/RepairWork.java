@@ -37,6 +37,7 @@ final class RepairWork {
         session.cache.addOverlay(feed.getEncoded());
         // Scheduled, so that the calls that the fence held go first.
         session.schedule(0, () -> {
+            session.queryBuffer.discardAttemptsBefore(epoch);
             sweep.start();
             session.outbox.dropUndoneEntries(epoch, () -> {
                 sendsChecked = true;

@@ -186,9 +186,9 @@ public final class Shard {
     }
 
     private void continueDrain(boolean expired) {
-        session.queryBuffer.flush();
-        if (expired || (session.isIdle() && session.queryBuffer.isEmpty())) {
+        if (expired || session.isIdle()) {
             session.close("is stopping");
+            session.queryBuffer.flush();
             session.stream.release();
             enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
         }

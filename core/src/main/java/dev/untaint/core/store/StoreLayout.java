@@ -50,7 +50,10 @@ public final class StoreLayout {
                             entries.keys().get(index), entries.values().get(index)));
                 }
             }
-            case StreamRecord.QueryBatch _, StreamRecord.Withheld _, StreamRecord.IrreversibleEffects _ -> {}
+            case StreamRecord.QueryBatch _,
+                    StreamRecord.QueryDiscarded _,
+                    StreamRecord.Withheld _,
+                    StreamRecord.IrreversibleEffects _ -> {}
             case StreamRecord.Resubmitted resubmitted ->
                 sink.accept(
                         new Mutation(Table.RESUBMISSION.createKey(0), PROGRESS_CODEC.encode(resubmitted.progress())));
