@@ -94,8 +94,11 @@ final class RunControl {
         return streamReports().map(RunReport::counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
     }
 
+    /** The refusal of a group that has settled a round is provisional: it counts once that round is complete. */
     String getRefusal() {
+        boolean isRoundComplete = isRoundComplete();
         return streamReports()
+                .filter(report -> isRoundComplete || report.settledRound() == 0)
                 .map(RunReport::refusal)
                 .filter(refusal -> !refusal.isEmpty())
                 .findFirst()
@@ -124,7 +127,7 @@ final class RunControl {
             startRound(RunPhase.STAGE, null, nowMillis);
             return;
         }
-        if (phase == RunPhase.PREPARE || !isRoundComplete()) {
+        if (phase == RunPhase.PREPARE || !isRoundComplete() || !getRefusal().isEmpty()) {
             return;
         }
         completeCounts = getCounts();

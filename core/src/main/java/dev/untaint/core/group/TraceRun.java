@@ -57,6 +57,7 @@ final class TraceRun {
                 setup.epoch(),
                 term.state.getClosures(),
                 coveredFromMillis,
+                setup.retainedFromMillis(),
                 term.node.maxClosureSize(),
                 false);
         driver = new TracerDriver(term, job, output -> {
@@ -212,7 +213,7 @@ final class TraceRun {
                 settled ? startedRound : 0,
                 exchange.getBatchCounts(),
                 driver.getOutput().counts(),
-                driver.getRefusal(),
+                settled ? driver.getOutput().provisionalRefusal() : driver.getRefusal(),
                 new ControlMessage.Activity(progress, waitingFor));
     }
 }

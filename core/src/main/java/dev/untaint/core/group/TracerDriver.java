@@ -3,7 +3,6 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.trace.TraceInput;
 import dev.untaint.core.trace.TraceJob;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * methods run on the owner thread. Nothing here is durable.
  */
 final class TracerDriver {
-    private static final TraceOutput NO_OUTPUT = new TraceOutput(
-            List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "");
 
     private final GroupTerm term;
     private final MemoryBudget.Reservation memory;
@@ -36,7 +33,7 @@ final class TracerDriver {
     private @Nullable Tracer tracer;
 
     private List<MemberBatch> pendingMembers = new ArrayList<>();
-    private TraceOutput output = NO_OUTPUT;
+    private TraceOutput output = TraceOutput.NONE;
     private String failure = "";
     private long endOffset;
     private long tracedOffset = -1;

@@ -8,6 +8,9 @@ import java.util.List;
 /**
  * Members of a closure, immutable and sorted by id.
  *
+ * <p>Between tracers, a batch may instead hold the start times of child requests, in place of their causes. A round is
+ * then complete only when those have arrived too. Such a batch is never part of a closure.
+ *
  * @param causes for each id, {@link #MARKED}, or an earlier member that sent it or wrote what it observed
  */
 public record MemberBatch(long[] ids, long[] causes) {
@@ -29,6 +32,19 @@ public record MemberBatch(long[] ids, long[] causes) {
         MemberBatch merged = new MemberBatch(ids.toLongArray(), causes.toLongArray());
         LongArrays.quickSort(merged.ids, merged.causes);
         return merged;
+    }
+
+    /** Returns a negative number, which no cause is. */
+    public static long encodeStartTime(long startMillis) {
+        return -startMillis;
+    }
+
+    public static long decodeStartTime(long encodedTime) {
+        return -encodedTime;
+    }
+
+    public boolean hasStartTimes() {
+        return causes.length > 0 && causes[0] < 0;
     }
 
     public int size() {

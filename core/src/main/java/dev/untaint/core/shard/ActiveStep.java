@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The monitor is uncontended, except when the owner thread closes the step under a handler that has not ended it.
  * From then on, that handler can touch neither the key nor the store.
+ *
+ * <p>A failure reaches the caller, so one that depends on stored state records a read of that state.
  */
 final class ActiveStep implements StepContext {
     private static final int OP_OVERHEAD_BYTES = 16;
+    /** An append has room for this much input beside the largest step. More input counts against the step. */
+    private static final int UNCOUNTED_INPUT_BYTES = 6 << 20;
+
     private static final Op.GetAll GET_ALL = new Op.GetAll();
 
     final Call call;
@@ -42,6 +48,11 @@ final class ActiveStep implements StepContext {
     private @Nullable RuntimeException storeError;
     private int addedFieldCount;
     private long recordBytes;
+    /** The byte strings that at_least has loaded. */
+    private long comparedBytes;
+    /** The UTF-8 length of the field name of the current op. */
+    private int fieldNameBytes;
+
     private boolean closed;
 
     /** {@code blind} if the value does not depend on the field's value before the step. */
@@ -58,6 +69,7 @@ final class ActiveStep implements StepContext {
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
         callOutputs = call.callOutputs;
         guard = call.guard;
+        recordBytes = call.isRoot() && call.stepCount == 0 ? Math.max(0, call.input.length - UNCOUNTED_INPUT_BYTES) : 0;
         unconfirmed = !call.queryHandler && !Confirmations.areOtherCallsConfirmed(call);
     }
 
@@ -108,7 +120,7 @@ final class ActiveStep implements StepContext {
         return runOp(() -> {
             Value value = readValue(field);
             if (!isBlind(field)) {
-                addOp(createGet(field), field.length());
+                addOp(createGet(field), fieldNameBytes);
             }
             return value;
         });
@@ -118,7 +130,7 @@ final class ActiveStep implements StepContext {
     public NavigableMap<String, Value> getAll() {
         return runOp(() -> {
             addOp(GET_ALL, 0);
-            NavigableMap<String, Value> values = key.getAll();
+            NavigableMap<String, Value> values = key.getAll(limits);
             if (ownWrites != null) {
                 ownWrites.forEach((field, write) ->
                         values.compute(field, (_, _) -> write.value() instanceof Value.Absent ? null : write.value()));
@@ -130,9 +142,11 @@ final class ActiveStep implements StepContext {
     @Override
     public boolean atLeast(String field, long threshold) {
         return runOp(() -> {
-            boolean result = readValue(field).isAtLeast(threshold);
+            Value value = readValue(field);
+            boolean result = value.isAtLeast(threshold);
             if (!isBlind(field)) {
-                addOp(new Op.AtLeast(field, threshold, result), field.length());
+                addOp(new Op.AtLeast(field, threshold, result), fieldNameBytes);
+                countComparedValue(value);
             }
             return result;
         });
@@ -142,7 +156,7 @@ final class ActiveStep implements StepContext {
     public void put(String field, Value value) {
         runCommandOp(() -> {
             Op.Put put = new Op.Put(field, readValue(field), value);
-            return guard == null || guard.allowsPut(field) ? addWrite(put, 0) : countOp(put, field.length());
+            return guard == null || guard.allowsPut(field) ? addWrite(put, 0) : countOp(put, fieldNameBytes);
         });
     }
 
@@ -151,9 +165,7 @@ final class ActiveStep implements StepContext {
         runCommandOp(() -> {
             Value before = readValue(field);
             if (before.add(delta) == null) {
-                if (!isBlind(field)) {
-                    addOp(createGet(field), field.length());
-                }
+                observeField(field);
                 String reason = before instanceof Value.Int ? "the sum overflows" : "it is not an integer";
                 throw new StepException(
                         Outcome.HANDLER_FAILED, "cannot add " + delta + " to field " + field + ": " + reason);
@@ -167,7 +179,8 @@ final class ActiveStep implements StepContext {
         runCommandOp(() -> {
             limits.checkValue(argument);
             Value before = readValue(field);
-            Op.Apply op = new Op.Apply(field, before, operation, argument, applyOperation(operation, before, argument));
+            Op.Apply op = new Op.Apply(
+                    field, before, operation, argument, applyOperation(field, operation, before, argument));
             return addWrite(op, operation.length() + KeyState.getValueBytes(argument));
         });
     }
@@ -224,13 +237,14 @@ final class ActiveStep implements StepContext {
         throw failure;
     }
 
-    private Value applyOperation(String operation, Value before, Value argument) {
+    private Value applyOperation(String field, String operation, Value before, Value argument) {
         if (!context.code.hasOperation(operation)) {
             throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " is not registered");
         }
         try {
             return context.code.applyOperation(operation, before, argument);
-        } catch (RuntimeException error) {
+        } catch (RuntimeException | Error error) {
+            observeField(field);
             throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " failed: " + error);
         }
     }
@@ -249,7 +263,7 @@ final class ActiveStep implements StepContext {
     }
 
     private Value readValue(String field) {
-        limits.checkName("field name", field);
+        fieldNameBytes = limits.checkName("field name", field);
         OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
         return write == null ? key.getValue(field) : write.value();
     }
@@ -261,15 +275,21 @@ final class ActiveStep implements StepContext {
 
     private Op addWrite(Op.Write write, long extraBytes) {
         Value after = write.after();
-        limits.checkValue(after);
+        // A repair can leave a value or a key beyond its limit. Only growth fails, so that a service can shrink them.
+        if (after instanceof Value.Bytes(byte[] bytes)
+                && bytes.length > limits.maxValueBytes()
+                && !(write instanceof Op.Apply
+                        && write.before() instanceof Value.Bytes(byte[] before)
+                        && bytes.length <= before.length)) {
+            if (write instanceof Op.Apply) {
+                observeField(write.field());
+            }
+            limits.checkValue(after);
+        }
         int change = (write.before() instanceof Value.Absent ? 1 : 0) - (after instanceof Value.Absent ? 1 : 0);
         addedFieldCount += change;
-        if (change > 0) {
-            Limits.check(
-                    "field count",
-                    (long) key.countFields() + addedFieldCount,
-                    "max_fields_per_key",
-                    limits.maxFieldsPerKey());
+        if (change > 0 && addedFieldCount > 0) {
+            checkFieldCount();
         }
         if (ownWrites == null) {
             ownWrites = new HashMap<>();
@@ -277,10 +297,40 @@ final class ActiveStep implements StepContext {
         ownWrites.put(write.field(), new OwnWrite(after, write instanceof Op.Put || isBlind(write.field())));
         return addOp(
                 write,
-                extraBytes
-                        + write.field().length()
-                        + KeyState.getValueBytes(write.before())
-                        + KeyState.getValueBytes(after));
+                extraBytes + fieldNameBytes + KeyState.getValueBytes(write.before()) + KeyState.getValueBytes(after));
+    }
+
+    private void checkFieldCount() {
+        long fieldCount = (long) key.countFields(limits.maxFieldsPerKey()) + addedFieldCount;
+        if (fieldCount > limits.maxFieldsPerKey()) {
+            ops.add(GET_ALL);
+            Limits.check("field count", fieldCount, "max_fields_per_key", limits.maxFieldsPerKey());
+        }
+    }
+
+    private void countComparedValue(Value value) {
+        comparedBytes += value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0;
+        if (comparedBytes > limits.maxScanBytes()) {
+            observeStoredValues(ops.stream().filter(Op.AtLeast.class::isInstance));
+            Limits.check("at_least", comparedBytes, "max_scan_bytes", limits.maxScanBytes());
+        }
+    }
+
+    /** Records that the imminent failure depends on the present value of {@code field}. */
+    private void observeField(String field) {
+        if (!isBlind(field)) {
+            ops.add(createGet(field));
+        }
+    }
+
+    /** Records that the imminent failure depends on what the fields of {@code causes} held before the step. */
+    private void observeStoredValues(Stream<Op> causes) {
+        ops.addAll(
+                0,
+                causes.map(op -> ((Op.FieldOp) op).field())
+                        .distinct()
+                        .map(this::createGet)
+                        .toList());
     }
 
     private <T extends Op> T addOp(T op, long bytes) {
@@ -294,8 +344,14 @@ final class ActiveStep implements StepContext {
     /** An op that is withheld takes room in the log, too. */
     private <T extends Op> T countOp(T op, long bytes) {
         recordBytes += OP_OVERHEAD_BYTES + bytes;
-        Limits.check("step record", recordBytes, "max_step_bytes", Limits.MAX_STEP_BYTES);
-
+        if (recordBytes > limits.maxStepBytes()) {
+            failOnRecordSize(op);
+        }
         return op;
+    }
+
+    private void failOnRecordSize(Op lastOp) {
+        observeStoredValues(Stream.concat(ops.stream(), Stream.of(lastOp)).filter(Op.Write.class::isInstance));
+        Limits.check("step record", recordBytes, "max_step_bytes", limits.maxStepBytes());
     }
 }

@@ -94,7 +94,7 @@ final class Inspector {
     private List<String> checkRules(KeyPreview preview, List<CleanValue> values) {
         NavigableMap<String, Value> fields;
         try {
-            fields = new KeyState(preview.key(), context.store).getAll();
+            fields = new KeyState(preview.key(), context.store).getAll(context.options.limits());
         } catch (StepException error) {
             return List.of("the rules were not evaluated: " + error.getMessage());
         }

@@ -50,6 +50,9 @@ final class KeyState {
     private long bytes;
     private long trimmedBytes;
     private int presentCount = UNKNOWN_COUNT;
+    /** The key may have more than {@link #presentCount} fields. */
+    private boolean countTruncated;
+
     private boolean preloaded;
     private boolean complete;
 
@@ -93,39 +96,50 @@ final class KeyState {
         return cached != null && cached.isPresent() ? cached.getPosition() : 0;
     }
 
-    /** Throws {@link StepException} if the fields exceed {@link Limits#MAX_SCAN_BYTES}. */
-    NavigableMap<String, Value> getAll() {
+    /** Throws {@link StepException} if the fields exceed {@code limits}. */
+    NavigableMap<String, Value> getAll(Limits limits) {
         if (!complete) {
-            loadFields(Integer.MAX_VALUE, Limits.MAX_SCAN_BYTES);
+            loadFields(limits.getMaxScanFields(), limits.maxScanBytes());
         }
-        NavigableMap<String, Value> result = new TreeMap<>();
         long resultBytes = 0;
         for (CachedField cached = fields.getFirst(); cached != null; cached = cached.next) {
-            if (cached.isPresent()) {
-                Value value = cached.getValue();
-                result.put(cached.name, value);
-                resultBytes += getValueBytes(value);
-            }
+            resultBytes += cached.isPresent() ? getValueBytes(cached.getValue()) : 0;
         }
-        Limits.check("get_all", resultBytes, "max_scan_bytes", Limits.MAX_SCAN_BYTES);
+        Limits.check("get_all", resultBytes, "max_scan_bytes", limits.maxScanBytes());
+        Limits.check("get_all", countCachedFields(), "max_scan_fields", limits.getMaxScanFields());
         if (!complete) {
             throw new IllegalStateException("the scan of key " + key + " stopped at " + resultBytes + " bytes");
+        }
+        NavigableMap<String, Value> result = new TreeMap<>();
+        for (CachedField cached = fields.getFirst(); cached != null; cached = cached.next) {
+            if (cached.isPresent()) {
+                result.put(cached.name, cached.getValue());
+            }
         }
         return result;
     }
 
-    int countFields() {
-        if (presentCount == UNKNOWN_COUNT) {
-            int[] count = {0};
-            for (CachedField cached = fields.getFirst(); cached != null; cached = cached.next) {
-                count[0] += cached.isPresent() ? 1 : 0;
-            }
-            if (!complete) {
-                scanUncachedFields((_, _) -> ++count[0] > 0);
+    /** Returns the number of fields. If that exceeds {@code limit}, it may return a lower one that does too. */
+    int countFields(long limit) {
+        if (presentCount == UNKNOWN_COUNT || (countTruncated && presentCount <= limit)) {
+            // The margin spares the next steps a scan, even if they delete fields.
+            long maxCount = 2 * limit + 1;
+            int[] count = {countCachedFields()};
+            if (!complete && count[0] < maxCount) {
+                scanUncachedFields((_, _) -> ++count[0] < maxCount);
             }
             presentCount = count[0];
+            countTruncated = !complete && presentCount >= maxCount;
         }
         return presentCount;
+    }
+
+    private int countCachedFields() {
+        int count = 0;
+        for (CachedField cached = fields.getFirst(); cached != null; cached = cached.next) {
+            count += cached.isPresent() ? 1 : 0;
+        }
+        return count;
     }
 
     /** Returns whether reading {@code field} needs no access to the store. */

@@ -10,6 +10,8 @@ import dev.untaint.core.record.Value;
  * @param maxInputBytes for the input of a call or a child request, and for an effect's payload
  * @param maxCallsPerRequest without the root
  * @param maxCallDepth the root has depth 0
+ * @param maxStepBytes for the record of one step, which holds the value before each write too
+ * @param maxScanBytes for the values that one get_all returns, and for those that a step's at_least ops load
  */
 public record Limits(
         int maxKeyBytes,
@@ -17,18 +19,59 @@ public record Limits(
         int maxInputBytes,
         int maxFieldsPerKey,
         int maxCallsPerRequest,
-        int maxCallDepth) {
+        int maxCallDepth,
+        int maxStepBytes,
+        int maxScanBytes) {
     public static final Limits DEFAULTS = new Limits(1 << 10, 1 << 20, 8 << 20, 100_000, 10_000, 64);
 
-    /** For the record of one step, and for the output of one call. */
+    /** For the output of one call, and the default of {@link #maxStepBytes}. */
     static final int MAX_STEP_BYTES = 32 << 20;
-    /** For the fields that one get_all returns. */
-    static final int MAX_SCAN_BYTES = 64 << 20;
+
+    private static final int DEFAULT_MAX_SCAN_BYTES = 64 << 20;
+    /** A repair can restore any number of fields, and a get_all holds them all in memory. */
+    private static final int MAX_RESTORED_SCAN_FIELDS = 1 << 20;
 
     static final long MAX_SLEEP_MILLIS = 600_000;
     static final long MAX_DELAY_MILLIS = 3_650 * 86_400_000L;
 
-    void checkName(String kind, String name) {
+    /** Creates limits with the default {@code maxStepBytes} and {@code maxScanBytes}. */
+    public Limits(
+            int maxKeyBytes,
+            int maxValueBytes,
+            int maxInputBytes,
+            int maxFieldsPerKey,
+            int maxCallsPerRequest,
+            int maxCallDepth) {
+        this(
+                maxKeyBytes,
+                maxValueBytes,
+                maxInputBytes,
+                maxFieldsPerKey,
+                maxCallsPerRequest,
+                maxCallDepth,
+                MAX_STEP_BYTES,
+                DEFAULT_MAX_SCAN_BYTES);
+    }
+
+    /** Returns a copy with other values for the limits whose checks depend on stored state. */
+    public Limits withStateLimits(int fieldsPerKey, int valueBytes, int scanBytes, int stepBytes) {
+        return new Limits(
+                maxKeyBytes,
+                valueBytes,
+                maxInputBytes,
+                fieldsPerKey,
+                maxCallsPerRequest,
+                maxCallDepth,
+                stepBytes,
+                scanBytes);
+    }
+
+    int getMaxScanFields() {
+        return Math.max(maxFieldsPerKey, MAX_RESTORED_SCAN_FIELDS);
+    }
+
+    /** Returns the length of {@code name} in UTF-8. */
+    int checkName(String kind, String name) {
         long bytes = name.length();
         for (int index = 0; index < name.length(); index++) {
             char unit = name.charAt(index);
@@ -44,6 +87,7 @@ public record Limits(
             bytes += unit < 0x800 ? 1 : 2;
         }
         check(kind, bytes, "max_key_bytes", maxKeyBytes);
+        return (int) bytes;
     }
 
     void checkValue(Value value) {

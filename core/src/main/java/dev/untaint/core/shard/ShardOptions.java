@@ -7,7 +7,16 @@ package dev.untaint.core.shard;
  * @param cacheBytes the heap for cached fields; writes that the store lacks stay cached beyond it
  * @param timeoutMillis a call fails after waiting this long for any one thing: admission, the log, its own step, or a
  *     sign of life from a callee
+ * @param feedMemoryBytes the heap for what a repair stages; a larger feed goes to disk
  */
-public record ShardOptions(Limits limits, boolean trackingEnabled, long cacheBytes, long timeoutMillis) {
+public record ShardOptions(
+        Limits limits, boolean trackingEnabled, long cacheBytes, long timeoutMillis, long feedMemoryBytes) {
+    private static final long DEFAULT_FEED_MEMORY_BYTES = 256 << 20;
+
     public static final ShardOptions DEFAULTS = new ShardOptions(Limits.DEFAULTS, true, 64 << 20, 10_000);
+
+    /** Creates options with the default {@code feedMemoryBytes}. */
+    public ShardOptions(Limits limits, boolean trackingEnabled, long cacheBytes, long timeoutMillis) {
+        this(limits, trackingEnabled, cacheBytes, timeoutMillis, DEFAULT_FEED_MEMORY_BYTES);
+    }
 }

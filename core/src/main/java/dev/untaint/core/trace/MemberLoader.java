@@ -27,11 +27,13 @@ final class MemberLoader {
     private final Workers workers;
     private final Partitions partitions;
     private final Feeds feeds;
+    private final RetentionCheck retention;
     private final List<Task> tasks = new ArrayList<>();
     private final LongArrayFIFOQueue deferredEffectOffsets = new LongArrayFIFOQueue();
     private long firstWriteOffset = Long.MAX_VALUE;
 
-    MemberLoader(TraceContext context, Workers workers, Partitions partitions, Feeds feeds) {
+    MemberLoader(TraceContext context, Workers workers, Partitions partitions, Feeds feeds, RetentionCheck retention) {
+        this.retention = retention;
         this.context = context;
         this.workers = workers;
         this.partitions = partitions;
@@ -44,6 +46,7 @@ final class MemberLoader {
 
     /** Loads the members with the sorted {@code requestIds}. Returns the work done. */
     long loadMembers(long[] requestIds) {
+        retention.addRequests(requestIds);
         int taskCount = Math.clamp(requestIds.length / MIN_TASK_MEMBERS, 1, 2 * workers.getParallelism());
         createTasks(taskCount);
         workers.runTasks(taskCount, 4L * requestIds.length, index -> {
@@ -85,7 +88,7 @@ final class MemberLoader {
 
     private void createTasks(int taskCount) {
         while (tasks.size() < taskCount) {
-            tasks.add(new Task(context));
+            tasks.add(new Task(context, retention));
         }
     }
 
@@ -94,6 +97,7 @@ final class MemberLoader {
         for (Task task : tasks.subList(0, taskCount)) {
             firstWriteOffset = Math.min(firstWriteOffset, task.firstWriteOffset);
             context.members.addFound(task.children);
+            retention.addFound(task.startTimes);
             feeds.addEffects(task.effects);
             task.deferredOffsets.longStream().forEach(deferredEffectOffsets::enqueue);
             task.deferredOffsets.clear();
@@ -104,6 +108,7 @@ final class MemberLoader {
 
     private static final class Task {
         final Candidates children = new Candidates();
+        final Candidates startTimes = new Candidates();
         final EffectBuffer effects = new EffectBuffer();
         final LongArrayList deferredOffsets = new LongArrayList();
         final MemberWrites[] writesByPartition = new MemberWrites[Partitions.COUNT];
@@ -116,7 +121,10 @@ final class MemberLoader {
         private final LongArrayList offsets = new LongArrayList();
         private final LongArrayList foundIds = new LongArrayList();
 
-        Task(TraceContext context) {
+        private final RetentionCheck retention;
+
+        Task(TraceContext context, RetentionCheck retention) {
+            this.retention = retention;
             this.context = context;
             reader = context.history.createReader();
             Arrays.setAll(writesByPartition, _ -> new MemberWrites());
@@ -141,6 +149,7 @@ final class MemberLoader {
             if (step == null || (requestId != Ids.NONE && step.getRequestId() != requestId)) {
                 return;
             }
+            retention.collectStartTime(step, startTimes);
             boolean writes = false;
             boolean emits = false;
             for (OpCursor op = step.rewindOps(); op.next(); ) {

@@ -18,7 +18,6 @@ final class Members {
     private int pendingStart;
     private long count;
     private long markedCount;
-    private long minId = Long.MAX_VALUE;
 
     boolean contains(long requestId) {
         return set.contains(requestId);
@@ -94,11 +93,6 @@ final class Members {
         return markedCount;
     }
 
-    /** Returns the id of the oldest member, or {@link Long#MAX_VALUE}. */
-    long getMinId() {
-        return minId;
-    }
-
     /** Includes the batches, which the caller of the tracer keeps. */
     long getAllocatedBytes() {
         return count * (RequestSet.BYTES_PER_ID + 2 * Long.BYTES);
@@ -111,7 +105,7 @@ final class Members {
         pendingIds.add(requestId);
         count++;
         markedCount += cause == MemberBatch.MARKED ? 1 : 0;
-        minId = Math.min(minId, requestId);
+
         return true;
     }
 }

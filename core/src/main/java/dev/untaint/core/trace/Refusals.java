@@ -3,6 +3,7 @@ package dev.untaint.core.trace;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
 import java.time.Instant;
+import java.util.Arrays;
 
 /** Explains why a repair is impossible. Each method returns an empty string if it is possible. */
 final class Refusals {
@@ -12,30 +13,28 @@ final class Refusals {
 
     static String checkSelector(TraceJob job) {
         Selector selector = job.selector();
-        if (job.coveredFromMillis() == 0 || selector.fromMillis() >= job.coveredFromMillis()) {
+        if (selector.requestIds() != null
+                || selector.fromMillis() >= job.coveredFromMillis()
+                || job.coveredFromMillis() == 0) {
             return "";
         }
-        if (selector.requestIds() == null) {
-            return "the selector reaches back past retention" + describeCoverage(job)
-                    + "; set `from` to that time or later";
+        return "the selector reaches back past retention" + describeCoverage(job)
+                + "; set `from` to that time or later";
+    }
+
+    /** The result holds only if the round is complete: see {@link RetentionCheck}. */
+    static String checkRetention(TraceJob job, RetentionCheck retention) {
+        long requestId = retention.findUncoveredId();
+        if (requestId == Ids.NONE) {
+            return "";
         }
-        for (long requestId : selector.requestIds()) {
-            long timeMillis = Ids.getTimeMillis(requestId);
-            if (timeMillis >= selector.fromMillis()
-                    && timeMillis <= selector.toMillis()
-                    && timeMillis < job.coveredFromMillis()) {
-                return "the selector names request " + Ids.formatRequestId(requestId) + ", which is past retention"
-                        + describeCoverage(job);
-            }
-        }
-        return "";
+        long[] namedIds = job.selector().requestIds();
+        boolean isNamed = namedIds != null && Arrays.binarySearch(namedIds, requestId) >= 0;
+        return (isNamed ? "the selector names request " : "the closure has request ") + Ids.formatRequestId(requestId)
+                + ", which is past retention" + describeCoverage(job);
     }
 
     static String checkClosure(TraceJob job, Members members) {
-        if (Ids.getTimeMillis(members.getMinId()) < job.coveredFromMillis()) {
-            return "the closure has request " + Ids.formatRequestId(members.getMinId()) + ", which is past retention"
-                    + describeCoverage(job);
-        }
         if (members.getCount() > job.maxMembers()) {
             return "the closure exceeds the maximum closure size of " + job.maxMembers() + " requests";
         }

@@ -8,7 +8,8 @@ import java.util.List;
  * What a tracer computes.
  *
  * @param earlierClosures the committed repairs, in epoch order
- * @param coveredFromMillis requests with an older id may have expired steps, so they cannot be members; 0 if none has
+ * @param coveredFromMillis this group's records from before this time may have expired; 0 if none has
+ * @param retainedFromMillis the time from which all groups were told to keep their records
  * @param frozen the closure is final and arrives as input, so the tracer computes its compensations and effects only
  */
 public record TraceJob(
@@ -16,5 +17,18 @@ public record TraceJob(
         int epoch,
         List<Closure> earlierClosures,
         long coveredFromMillis,
+        long retainedFromMillis,
         long maxMembers,
-        boolean frozen) {}
+        boolean frozen) {
+
+    /** Creates a job for groups that all have the same {@code coveredFromMillis}. */
+    public TraceJob(
+            Selector selector,
+            int epoch,
+            List<Closure> earlierClosures,
+            long coveredFromMillis,
+            long maxMembers,
+            boolean frozen) {
+        this(selector, epoch, earlierClosures, coveredFromMillis, coveredFromMillis, maxMembers, frozen);
+    }
+}

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The result of one bounded call of the tracer.
  *
- * @param found the new members that this tracer found, which the other groups need
+ * @param found the new members that this tracer found, and start times, which the other groups need
  * @param added all new members, whoever found them
  * @param chunks at most one for each ready feed
  * @param idle all input is traced. Only feeds may be left.
@@ -16,6 +16,7 @@ import java.util.List;
  * @param shardsWithWork shards that have a compensation or a member's effect
  * @param firstOffset the offset of the first write of a member, or {@link Long#MAX_VALUE}
  * @param refusal why the repair is impossible, for the administrator; else empty
+ * @param provisionalRefusal why the repair is impossible unless another group sends a further batch; else empty
  */
 public record TraceOutput(
         List<MemberBatch> found,
@@ -26,7 +27,11 @@ public record TraceOutput(
         List<Integer> shardsWithWork,
         long firstOffset,
         TraceCounts counts,
-        String refusal) {
+        String refusal,
+        String provisionalRefusal) {
+    /** Stands for the output before the first call. */
+    public static final TraceOutput NONE = new TraceOutput(
+            List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "", "");
 
     /** {@code items} is encoded by {@link FeedItem#CHUNK_CODEC}, and has about 64 KiB at most, or one large item. */
     public record Chunk(int shardId, byte[] items) {}

@@ -47,6 +47,7 @@ public final class Tracer {
     private final MemberLoader memberLoader;
     private final MarkedSearch markedSearch;
     private final TailScan tailScan;
+    private final RetentionCheck retention;
     private final MemoryBudget.Reservation memory;
     /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
@@ -70,7 +71,8 @@ public final class Tracer {
         context = new TraceContext(job, history, topology);
         partitions = new Partitions(context, workers);
         feeds = new Feeds(context, workers, partitions);
-        memberLoader = new MemberLoader(context, workers, partitions, feeds);
+        retention = new RetentionCheck(job);
+        memberLoader = new MemberLoader(context, workers, partitions, feeds, retention);
         markedSearch = new MarkedSearch(context);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
@@ -103,7 +105,10 @@ public final class Tracer {
 
     /** Returns an estimate of the memory that the tracer and its members use. */
     public long getAllocatedBytes() {
-        return context.members.getAllocatedBytes() + partitions.getAllocatedBytes() + feeds.getAllocatedBytes();
+        return context.members.getAllocatedBytes()
+                + retention.getAllocatedBytes()
+                + partitions.getAllocatedBytes()
+                + feeds.getAllocatedBytes();
     }
 
     /** Returns the refusal for a lack of memory, or an empty string. */
@@ -154,7 +159,11 @@ public final class Tracer {
         }
         if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
             MemberBatch batch = receivedBatches.removeFirst();
-            context.members.addReceived(batch);
+            if (batch.hasStartTimes()) {
+                retention.addReceived(batch);
+            } else {
+                context.members.addReceived(batch);
+            }
             return batch.size() / 4L + 1;
         }
         if (getLoadableCount() > 0) {
@@ -185,9 +194,10 @@ public final class Tracer {
 
     private TraceOutput createOutput(List<TraceOutput.Chunk> chunks, boolean idle) {
         Members members = context.members;
-        List<MemberBatch> found = members.drainFound();
+        List<MemberBatch> found = new ArrayList<>(members.drainFound());
         List<MemberBatch> added = new ArrayList<>(members.drainReceived());
         added.addAll(found);
+        found.addAll(retention.drainFound());
         BitSet shardsWithWork = new BitSet();
         BitSet unsentFeeds = new BitSet();
         feeds.collectShards(shardsWithWork, unsentFeeds);
@@ -204,6 +214,7 @@ public final class Tracer {
                 shardsWithWork.stream().boxed().toList(),
                 memberLoader.getFirstWriteOffset(),
                 new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount()),
-                refusal);
+                refusal,
+                Refusals.checkRetention(context.job, retention));
     }
 }

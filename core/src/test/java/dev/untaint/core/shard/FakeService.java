@@ -1,6 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Value;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,11 +79,20 @@ final class FakeService implements ServiceCode {
 
     @Override
     public boolean hasOperation(String name) {
-        return hasMaxOperation && name.equals("max");
+        return name.equals("append") || (hasMaxOperation && name.equals("max"));
     }
 
+    /** "append" throws if the value is an integer. */
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
+        if (name.equals("append")) {
+            byte[] prefix = current instanceof Value.Absent ? new byte[0] : ((Value.Bytes) current).value();
+            byte[] suffix = ((Value.Bytes) argument).value();
+            return new Value.Bytes(ByteBuffer.allocate(prefix.length + suffix.length)
+                    .put(prefix)
+                    .put(suffix)
+                    .array());
+        }
         return current.isAtLeast(((Value.Int) argument).value()) ? current : argument;
     }
 

@@ -57,8 +57,8 @@ class KeyStateTest {
             if (random.nextInt(50) == 0) {
                 Map<String, Value> expectedValues = new TreeMap<>();
                 model.forEach((name, stored) -> expectedValues.put(name, stored.value()));
-                assertThat(key.countFields()).isEqualTo(model.size());
-                assertThat(key.getAll()).isEqualTo(expectedValues);
+                assertThat(key.countFields(Limits.DEFAULTS.maxFieldsPerKey())).isEqualTo(model.size());
+                assertThat(key.getAll(Limits.DEFAULTS)).isEqualTo(expectedValues);
             }
         }
     }

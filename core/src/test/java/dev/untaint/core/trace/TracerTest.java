@@ -176,19 +176,21 @@ class TracerTest {
         long coveredMillis = Instant.parse("2026-02-03T04:05:06Z").toEpochMilli();
         cluster.timeMillis = coveredMillis;
         RequestInfo recent = runAttack(step -> step.set("field", 2));
-        for (Selector selector : List.of(
-                cluster.selectPrincipal(ATTACKER),
-                new Selector(null, 0, Long.MAX_VALUE, new long[] {old.id()}, null))) {
-            assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE)
-                            .getOutput()
-                            .refusal())
-                    .contains("retention", "2026-02-03T04:05:06Z");
-        }
+        assertThat(traceLimited(cluster.selectPrincipal(ATTACKER), coveredMillis, 10, Long.MAX_VALUE)
+                        .getOutput()
+                        .refusal())
+                .contains("retention", "2026-02-03T04:05:06Z");
+        Selector oldSelector = new Selector(null, 0, Long.MAX_VALUE, new long[] {old.id()}, null);
+        assertThat(traceLimited(oldSelector, coveredMillis, 10, Long.MAX_VALUE)
+                        .getOutput()
+                        .provisionalRefusal())
+                .contains("the selector names", "retention", "2026-02-03T04:05:06Z");
         for (Selector selector : List.of(
                 new Selector(ATTACKER, coveredMillis, Long.MAX_VALUE, null, null),
                 new Selector(null, 0, Long.MAX_VALUE, new long[] {recent.id()}, null))) {
             TestRun run = traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE);
-            assertThat(run.getOutput().refusal()).isEmpty();
+            assertThat(run.getOutput().refusal() + run.getOutput().provisionalRefusal())
+                    .isEmpty();
             assertThat(run.getMemberIds()).containsExactly(recent.id());
         }
     }
@@ -202,7 +204,7 @@ class TracerTest {
         Selector selector = new Selector(ATTACKER, coveredMillis, Long.MAX_VALUE, null, null);
         assertThat(traceLimited(selector, coveredMillis, 10, Long.MAX_VALUE)
                         .getOutput()
-                        .refusal())
+                        .provisionalRefusal())
                 .contains(
                         Ids.formatRequestId(old.id()),
                         Instant.ofEpochMilli(coveredMillis).toString());
