@@ -14,8 +14,10 @@ public enum ErrorCode {
     HANDLER_FAILED(422),
     /** The request was not admitted; nothing ran. */
     OVERLOADED(429),
-    /** A node did not respond in time; the outcome is unknown. */
-    UNAVAILABLE(503);
+    /** A node did not respond in time. The call has written, sent and emitted nothing, so a retry is safe. */
+    UNAVAILABLE(503),
+    /** A node did not respond in time. Some or all of the call's steps may have committed, or may yet commit. */
+    OUTCOME_UNKNOWN(500);
 
     private final int httpStatus;
 

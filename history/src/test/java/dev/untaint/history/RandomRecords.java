@@ -25,9 +25,9 @@ final class RandomRecords {
 
     private static final int RECENT_REQUEST_COUNT = 30;
 
-    /** A contained principal's request has no step. The golden files depend on this list. */
+    /** The golden files depend on this list. */
     private static final List<Outcome> OUTCOMES = Stream.of(Outcome.values())
-            .filter(outcome -> outcome != Outcome.PRINCIPAL_CONTAINED)
+            .filter(outcome -> outcome.compareTo(Outcome.PRINCIPAL_CONTAINED) < 0)
             .toList();
 
     private final Random random;

@@ -118,6 +118,7 @@ public final class Simulation {
                 clients.getRequests().stream()
                         .filter(ClientRequest::isAcknowledged)
                         .toList(),
+                clients.getRequests().stream().filter(ClientRequest::isRefused).toList(),
                 finalReads,
                 sink.getDeliveries(),
                 administrator,

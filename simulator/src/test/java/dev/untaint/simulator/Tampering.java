@@ -27,7 +27,8 @@ final class Tampering {
                         reply.confirmed(),
                         reply.callCount(),
                         reply.pausedMillis(),
-                        reply.saturated()));
+                        reply.saturated(),
+                        reply.mayHaveOutputs()));
             case CallMessage.ForwardReply reply ->
                 envelope.withMessage(new CallMessage.ForwardReply(
                         reply.callId(), reply.outcome(), reply.requestId(), epoch, reply.underRepair(), reply.body()));

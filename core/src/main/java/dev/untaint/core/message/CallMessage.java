@@ -43,6 +43,7 @@ public sealed interface CallMessage extends Message {
      * @param callCount the calls that the callee's subtree made
      * @param pausedMillis the time spent in sleeps and fences, which is no sign of overload
      * @param saturated a shard in the subtree has a backlog, so the root must admit fewer commands
+     * @param mayHaveOutputs false only if the subtree has written, sent and emitted nothing, and never will
      */
     @Tag(66)
     record Reply(
@@ -54,7 +55,8 @@ public sealed interface CallMessage extends Message {
             boolean confirmed,
             int callCount,
             long pausedMillis,
-            boolean saturated)
+            boolean saturated,
+            boolean mayHaveOutputs)
             implements CallMessage {}
 
     /** The response to a {@link Forward}. */

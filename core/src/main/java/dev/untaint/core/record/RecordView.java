@@ -34,6 +34,7 @@ public final class RecordView {
     private final ByteSlice input = new ByteSlice();
     private @Nullable StreamRecord otherRecord;
     private @Nullable Rerun rerun;
+    private @Nullable Outcome outcome;
     private int header;
     private int epoch;
     private int opCount;
@@ -174,9 +175,7 @@ public final class RecordView {
     }
 
     private void readStepHeader() {
-        if (getOutcomeCode() > OUTCOMES.length) {
-            throw new MalformedDataException("unknown outcome code " + getOutcomeCode());
-        }
+        outcome = readOutcome();
         requestId = reader.readFixedLong();
         parentId = hasFlag(HAS_PARENT) ? requestId - reader.readSigned() : Ids.NONE;
         rerun = null;
@@ -204,8 +203,12 @@ public final class RecordView {
         return isStep() && (header & flag) != 0;
     }
 
-    private int getOutcomeCode() {
-        return (header - STEP) >>> OUTCOME_SHIFT;
+    private @Nullable Outcome readOutcome() {
+        int code = (header - STEP) >>> OUTCOME_SHIFT;
+        if (code == StreamRecordCodec.EXTENDED_OUTCOME_CODE) {
+            return StreamRecordCodec.OUTCOME_CODEC.read(reader);
+        }
+        return code == 0 ? null : OUTCOMES[code - 1];
     }
 
     private void validate() {
@@ -240,7 +243,7 @@ public final class RecordView {
                 decodedOps,
                 hasFlag(HAS_INPUT) ? input.toByteArray() : null,
                 childDueMillis,
-                getOutcomeCode() == 0 ? null : OUTCOMES[getOutcomeCode() - 1]);
+                outcome);
     }
 
     private Compensated decodeCompensated() {

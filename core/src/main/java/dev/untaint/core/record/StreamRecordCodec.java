@@ -16,7 +16,8 @@ import java.util.List;
  *
  * <pre>
  * step:        | 1 | outcome + 1, or 0 (3) | due time | input | trace | parent |   one byte, the last four are flags
- *              request id (8 bytes), [id - parent id], [trace id (16 bytes)], time - the id's time, [time - due time],
+ *              [outcome, if its three bits are all set], request id (8 bytes), [id - parent id],
+ *              [trace id (16 bytes)], time - the id's time, [time - due time],
  *              epoch, principal, call path, key, handler, [input], operations
  *              With a rerun, [id - parent id] is replaced by: 0, the rerun, id - parent id.
  * compensated: 7, epoch, changed field total, key, changes as puts
@@ -29,6 +30,8 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
     static final int HAS_INPUT = 4;
     static final int HAS_DUE_TIME = 8;
     static final int OUTCOME_SHIFT = 4;
+    static final int EXTENDED_OUTCOME_CODE = 7;
+    static final Codec<Outcome> OUTCOME_CODEC = Codecs.get(Outcome.class);
     static final int COMPENSATED_TAG = 7;
 
     static final Codec<Rerun> RERUN_CODEC = Codecs.get(Rerun.class);
@@ -63,6 +66,9 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
         RequestInfo request = step.request();
         int header = createHeader(step);
         writer.writeByte(header);
+        if (step.outcome() != null && getOutcomeCode(step) == EXTENDED_OUTCOME_CODE) {
+            OUTCOME_CODEC.write(writer, step.outcome());
+        }
         writer.writeFixedLong(request.id());
         if (request.rerun() != null) {
             writer.writeSigned(0);
@@ -96,7 +102,11 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
                 | (step.request().traceId().equals(TraceId.NONE) ? 0 : HAS_TRACE)
                 | (step.input() == null ? 0 : HAS_INPUT)
                 | (step.childDueMillis() == 0 ? 0 : HAS_DUE_TIME)
-                | (step.outcome() == null ? 0 : step.outcome().ordinal() + 1) << OUTCOME_SHIFT;
+                | getOutcomeCode(step) << OUTCOME_SHIFT;
+    }
+
+    private static int getOutcomeCode(Step step) {
+        return step.outcome() == null ? 0 : Math.min(step.outcome().ordinal() + 1, EXTENDED_OUTCOME_CODE);
     }
 
     private static void writeCompensated(ByteWriter writer, Compensated compensated) {

@@ -69,6 +69,9 @@ final class Call {
     /** The first step of a child request, or 0. */
     long markerPosition;
 
+    /** The recorded steps that wrote, sent or emitted, and the command callees that are not known to have done none. */
+    int outputSourceCount;
+
     int unconfirmedCalleeCount;
 
     /** The records of the steps that led to this call are durable. */
@@ -112,6 +115,11 @@ final class Call {
 
     boolean isRoot() {
         return path.isEmpty();
+    }
+
+    /** Returns false only if the subtree's steps so far, and all its running callees, write, send and emit nothing. */
+    boolean mayHaveOutputs() {
+        return outputSourceCount > 0;
     }
 
     boolean hasEnded() {

@@ -89,7 +89,7 @@ final class CallRunner {
         } else if (call.query && call.epoch < session.repair.getEpoch()) {
             restartQuery(call, session.repair.getEpoch());
         } else {
-            CallOutput output = failure != null ? failure.toOutput() : getOutput(result);
+            CallOutput output = failure != null ? failure.toOutput() : getOutput(call, result);
             call.state = Call.State.WAITING;
             boolean failed = output != null && output.outcome() != Outcome.OK;
             boolean hasOutputs = !failed && !call.queryHandler && step.hasOutputs();
@@ -97,16 +97,17 @@ final class CallRunner {
                 session.admission.writePredictor.recordStep(call, hasOutputs);
             }
             if (!hasOutputs || Confirmations.areOtherCallsConfirmed(call)) {
-                commitStep(step, result, output);
+                commitStep(step, hasOutputs, result, output);
             } else {
                 KeyReservation reservation = session.admission.reserveKey(step);
                 session.confirmations.awaitOtherCalls(
-                        call, () -> reservation.runWhenUnlocked(() -> commitStep(step, result, output)));
+                        call, () -> reservation.runWhenUnlocked(() -> commitStep(step, hasOutputs, result, output)));
             }
         }
     }
 
-    private void commitStep(ActiveStep step, StepResult result, @Nullable CallOutput output) {
+    private void commitStep(ActiveStep step, boolean hasOutputs, StepResult result, @Nullable CallOutput output) {
+        step.call.outputSourceCount += hasOutputs || canBeResubmitted(step.call, output) ? 1 : 0;
         recorder.commit(step, output == null ? null : output.outcome());
         session.admission.releaseStep(step);
         if (output != null) {
@@ -116,8 +117,17 @@ final class CallRunner {
         }
     }
 
+    /** A request that is recorded as successful may write when it is resubmitted, even if it has only read. */
+    private boolean canBeResubmitted(Call call, @Nullable CallOutput output) {
+        if (call.query || !call.isRoot() || output == null || output.outcome() != Outcome.OK) {
+            return false;
+        }
+        HandlerInfo handler = context.code.findHandler(call.handler);
+        return handler != null && handler.resubmittable();
+    }
+
     /** Returns null if the call goes on. */
-    private static @Nullable CallOutput getOutput(StepResult result) {
+    private static @Nullable CallOutput getOutput(Call call, StepResult result) {
         try {
             return switch (result) {
                 case StepResult.Return(byte[] output) -> {
@@ -126,8 +136,12 @@ final class CallRunner {
                 }
                 case StepResult.Fail(Outcome outcome, String message) -> {
                     // The other outcomes have a meaning in the protocol, so a handler cannot claim them.
-                    boolean allowed = outcome == Outcome.INVALID_REQUEST || outcome == Outcome.UNAVAILABLE;
-                    yield CallOutput.createFailure(allowed ? outcome : Outcome.HANDLER_FAILED, message);
+                    Outcome allowed = switch (outcome) {
+                        case INVALID_REQUEST -> outcome;
+                        case UNAVAILABLE, OUTCOME_UNKNOWN -> Outcome.ofInterruption(call.mayHaveOutputs());
+                        default -> Outcome.HANDLER_FAILED;
+                    };
+                    yield CallOutput.createFailure(allowed, message);
                 }
                 case StepResult.Sleep(long millis) -> {
                     Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
@@ -228,7 +242,8 @@ final class CallRunner {
     /** An abort reveals nothing that the call has read, so its response waits for nothing. */
     private void abort(Call call, CallOutput output) {
         if (!call.hasEnded()) {
-            end(call, output);
+            boolean unknown = output.outcome() == Outcome.UNAVAILABLE && call.mayHaveOutputs();
+            end(call, unknown ? new CallOutput(Outcome.OUTCOME_UNKNOWN, output.body()) : output);
         }
     }
 

@@ -48,7 +48,8 @@ final class IncomingCalls {
                             confirmed,
                             call.callCount,
                             call.pausedMillis,
-                            call.saturated || (!call.queryHandler && session.findSaturation() != null)));
+                            call.saturated || (!call.queryHandler && session.findSaturation() != null),
+                            call.mayHaveOutputs()));
         }
 
         @Override

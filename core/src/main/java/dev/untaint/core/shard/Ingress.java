@@ -22,10 +22,12 @@ final class Ingress {
 
     private final class ForwardedRequest extends PendingReplies.Entry {
         final int inputBytes;
+        final boolean command;
         final Consumer<IngressResponse> onResponse;
 
-        ForwardedRequest(int nodeId, int inputBytes, Consumer<IngressResponse> onResponse) {
+        ForwardedRequest(int nodeId, int inputBytes, boolean command, Consumer<IngressResponse> onResponse) {
             super(nodeId);
+            this.command = command;
             this.inputBytes = inputBytes;
             this.onResponse = onResponse;
         }
@@ -37,7 +39,7 @@ final class Ingress {
 
         @Override
         void fail(String reason) {
-            respond(IngressResponse.createFailure(Outcome.UNAVAILABLE, reason));
+            respond(IngressResponse.createFailure(Outcome.ofInterruption(command), reason));
         }
     }
 
@@ -169,7 +171,9 @@ final class Ingress {
     private void forward(IngressRequest request, int ownerId, Consumer<IngressResponse> onResponse) {
         context.count(Counter.REQUESTS_FORWARDED);
         countRequest(1, request.input().length);
-        long callId = session.pendingReplies.add(new ForwardedRequest(ownerId, request.input().length, onResponse));
+        boolean command = !findPublicHandler(request.handler()).query();
+        long callId =
+                session.pendingReplies.add(new ForwardedRequest(ownerId, request.input().length, command, onResponse));
         session.send(
                 ownerId,
                 new CallMessage.Forward(

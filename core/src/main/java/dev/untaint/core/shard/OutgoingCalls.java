@@ -37,6 +37,7 @@ final class OutgoingCalls {
     private final class Callee extends PendingReplies.Entry {
         final Join join;
         final int index;
+        final boolean command;
         long callId;
         /** Differs from {@code nodeId} after a redirect. */
         int ownerNodeId;
@@ -44,10 +45,11 @@ final class OutgoingCalls {
         boolean replied;
         boolean confirmed;
 
-        Callee(int nodeId, Join join, int index) {
+        Callee(int nodeId, Join join, int index, boolean command) {
             super(nodeId);
             this.join = join;
             this.index = index;
+            this.command = command;
             ownerNodeId = nodeId;
         }
 
@@ -57,7 +59,7 @@ final class OutgoingCalls {
                 // The caller has used values whose read records may be lost, so it must never write or succeed.
                 session.calls.abort(join.caller, Outcome.UNAVAILABLE, reason);
             } else {
-                complete(join, index, CallOutput.createFailure(Outcome.UNAVAILABLE, reason));
+                complete(join, index, CallOutput.createFailure(Outcome.ofInterruption(command), reason));
             }
         }
     }
@@ -124,7 +126,8 @@ final class OutgoingCalls {
         }
         int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
                 .id();
-        Callee callee = new Callee(nodeId, join, index);
+        Callee callee = new Callee(nodeId, join, index, !target.queryHandler());
+        caller.outputSourceCount += callee.command ? 1 : 0;
         callee.callId = session.pendingReplies.add(callee);
         session.send(
                 nodeId,
@@ -189,6 +192,7 @@ final class OutgoingCalls {
         }
         caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
         caller.callCount += reply.callCount();
+        caller.outputSourceCount -= callee.command && !reply.mayHaveOutputs() ? 1 : 0;
         caller.underRepair |= reply.underRepair();
         caller.saturated |= reply.saturated();
         caller.pausedMillis = Math.max(caller.pausedMillis, callee.join.pausedMillisBefore + reply.pausedMillis());

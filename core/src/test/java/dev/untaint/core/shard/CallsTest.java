@@ -115,7 +115,7 @@ class CallsTest extends ShardFixture {
         assertThat(response.isDone()).isFalse();
 
         advance(1_500);
-        assertThat(getOutcome(response)).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(getOutcome(response)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertThat(takeMessages(CallMessage.Invoke.class)).isEmpty();
     }
 

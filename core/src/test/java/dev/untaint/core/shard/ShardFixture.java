@@ -166,7 +166,7 @@ abstract class ShardFixture {
 
     void reply(CallMessage.Invoke invoke, Outcome outcome, int epoch, boolean confirmed) {
         receiveFromRemote(
-                new CallMessage.Reply(invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false));
+                new CallMessage.Reply(invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false, false));
     }
 
     List<StreamRecord.Step> getSteps() {

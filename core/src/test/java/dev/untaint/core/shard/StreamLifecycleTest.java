@@ -61,7 +61,7 @@ class StreamLifecycleTest extends ShardFixture {
         group.loseStalledAppends();
         group.closeStream();
         settle();
-        assertThat(getOutcome(lost)).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(getOutcome(lost)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertValue("k", 1);
         assertThat(getResponse(submit("k", "increment")).requestId())
                 .isGreaterThan(getResponse(lost).requestId())
@@ -165,6 +165,6 @@ class StreamLifecycleTest extends ShardFixture {
         shard.stop(() -> stopped.complete(true));
         advance(5_200);
         assertThat(stopped).isDone();
-        assertThat(getOutcome(command)).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(getOutcome(command)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
     }
 }

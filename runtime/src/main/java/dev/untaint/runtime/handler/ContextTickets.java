@@ -86,7 +86,8 @@ public final class ContextTickets {
                                 caller.id(),
                                 joinId,
                                 CallOutput.createFailure(
-                                        Outcome.UNAVAILABLE, caller.getName() + " did not answer in time")));
+                                        Outcome.ofInterruption(!target.queryHandler()),
+                                        caller.getName() + " did not answer in time")));
         environment
                 .network()
                 .send(

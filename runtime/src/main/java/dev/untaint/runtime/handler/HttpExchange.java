@@ -66,7 +66,11 @@ final class HttpExchange<T> {
                     .getCallOutputs()
                     .getFirst();
             Consumer<CallOutput> reply = join.reply;
+            CallTarget target = join.target;
             thread.suspend(new StepResult.Await(next -> {
+                if (output.outcome() == Outcome.UNAVAILABLE) {
+                    commandTargets.remove(getIdentity(target)); // It has done nothing, so a retry may run.
+                }
                 reply.accept(output);
                 awaitEvent(next);
             }));
@@ -79,7 +83,7 @@ final class HttpExchange<T> {
             throw response.exceptionNow() instanceof RuntimeException failure
                     ? failure
                     : new UntaintException(
-                            ErrorCode.UNAVAILABLE,
+                            commandTargets.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
                             "an HTTP call failed with "
                                     + response.exceptionNow().getClass().getName());
         }
@@ -97,8 +101,7 @@ final class HttpExchange<T> {
         if (joins.size() >= MAX_QUEUED_JOINS) {
             join.reply.accept(CallOutput.createFailure(
                     Outcome.OVERLOADED, "the caller has " + MAX_QUEUED_JOINS + " calls queued"));
-        } else if (!target.queryHandler()
-                && !commandTargets.add(List.of(target.service(), target.key(), target.handler()))) {
+        } else if (!target.queryHandler() && !commandTargets.add(getIdentity(target))) {
             // HTTP clients and proxies retry, and a synchronous call runs at most once.
             join.reply.accept(CallOutput.createFailure(
                     Outcome.INVALID_REQUEST,
@@ -107,6 +110,10 @@ final class HttpExchange<T> {
             joins.add(join);
             resumeHandler();
         }
+    }
+
+    private static List<String> getIdentity(CallTarget target) {
+        return List.of(target.service(), target.key(), target.handler());
     }
 
     private void awaitEvent(Runnable next) {
@@ -129,9 +136,12 @@ final class HttpExchange<T> {
     void close() {
         sender.interrupt();
         if (running != null) {
-            joins.add(running);
+            failJoin(running, Outcome.ofInterruption(!running.target.queryHandler()));
         }
-        joins.forEach(join ->
-                join.reply.accept(CallOutput.createFailure(Outcome.UNAVAILABLE, "the calling request has ended")));
+        joins.forEach(join -> failJoin(join, Outcome.UNAVAILABLE));
+    }
+
+    private static void failJoin(Join join, Outcome outcome) {
+        join.reply.accept(CallOutput.createFailure(outcome, "the calling request has ended"));
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 
 /**
  * P1: nothing is acknowledged, shown to a client or executed as an effect before it, and all that it may depend on, is
- * durable. A child request runs exactly once.
+ * durable. A child request runs exactly once, and a refused request changes nothing.
  */
 final class DurabilityInvariant implements Invariant {
     @Override
@@ -31,6 +32,23 @@ final class DurabilityInvariant implements Invariant {
         run.calls().getDurableSteps().forEach(step -> checkDependencies(step, report));
         checkEffectAttempts(run, report);
         checkChildRequests(run, report);
+        checkRefusals(run, report);
+    }
+
+    private static void checkRefusals(RunRecord run, Consumer<String> report) {
+        Map<TraceId, ClientRequest> refused = new HashMap<>();
+        run.refusedRequests().forEach(request -> refused.put(request.getTraceId(), request));
+        run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
+            ClientRequest request = refused.get(step.request().traceId());
+            if (request != null && hasOutputs(step)) {
+                report.accept(request + " was refused, but has " + durable);
+            }
+        });
+    }
+
+    private static boolean hasOutputs(StreamRecord.Step step) {
+        return step.ops().stream()
+                .anyMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit);
     }
 
     private static void checkResponse(RunRecord run, ClientRequest request, Consumer<String> report) {
@@ -49,8 +67,7 @@ final class DurabilityInvariant implements Invariant {
     private static void checkDependencies(ExecutedStep step, Consumer<String> report) {
         var record =
                 (StreamRecord.Step) Objects.requireNonNull(step.findRecord()).record();
-        if (record.ops().stream()
-                .noneMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit)) {
+        if (!hasOutputs(record)) {
             return;
         }
         for (ExecutedStep dependency : step.getDependencies()) {

@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 /**
  * Everything that the logs, the service code, the clients and the outside world saw in a run.
  *
+ * @param refusedRequests those whose response promises that they changed nothing
  * @param finalReads acknowledged {@code get_all} queries that started after the run had converged
  */
 public record RunRecord(
@@ -23,6 +24,7 @@ public record RunRecord(
         ReferenceModel model,
         CallRegistry calls,
         List<ClientRequest> acknowledgedRequests,
+        List<ClientRequest> refusedRequests,
         List<ClientRequest> finalReads,
         List<EffectSink.Delivery> deliveries,
         Administrator administrator,

@@ -65,6 +65,15 @@ public final class ClientRequest {
         return response != null && response.output().outcome() == Outcome.OK;
     }
 
+    /** Returns whether the response promises that the request writes, sends and emits nothing. */
+    public boolean isRefused() {
+        return response != null
+                && switch (response.output().outcome()) {
+                    case OVERLOADED, UNAVAILABLE, PRINCIPAL_CONTAINED -> true;
+                    default -> false;
+                };
+    }
+
     /** The request must have been answered. */
     public IngressResponse getResponse() {
         return Objects.requireNonNull(response, "the request has no response");
