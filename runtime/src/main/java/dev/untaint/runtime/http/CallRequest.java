@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. */
@@ -21,9 +23,9 @@ public record CallRequest(String service, String key, String handler, String pri
 
     static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
-    private static final int TRACEPARENT_LENGTH = 55;
-    private static final int TRACE_ID_START = 3;
-    private static final int TRACE_ID_END = 35;
+    /** Version, trace id, parent id and flags. Only a version after 00 may have further fields. */
+    private static final Pattern TRACEPARENT_FORMAT =
+            Pattern.compile("(?!ff|00.{54})[0-9a-f]{2}-([0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}(?:-.*)?");
 
     /** Decodes a request for a {@code path} below the prefix, or throws {@link InvalidRequestException}. */
     static CallRequest parse(String path, HttpRequest head, byte[] body) {
@@ -36,7 +38,7 @@ public record CallRequest(String service, String key, String handler, String pri
                 decodeSegment(segments[1]),
                 decodeSegment(segments[2]),
                 parsePrincipal(head.headers()),
-                parseTraceId(head.headers().get(TRACEPARENT)),
+                parseTraceId(findTraceparent(head.headers())),
                 body);
     }
 
@@ -62,14 +64,18 @@ public record CallRequest(String service, String key, String handler, String pri
 
     /** W3C Trace Context asks that a malformed header be ignored. */
     public static TraceId parseTraceId(@Nullable String traceparent) {
-        if (traceparent == null
-                || traceparent.length() < TRACEPARENT_LENGTH
-                || traceparent.charAt(TRACE_ID_START - 1) != '-'
-                || traceparent.charAt(TRACE_ID_END) != '-') {
+        if (traceparent == null) {
             return TraceId.NONE;
         }
-        return Objects.requireNonNullElse(
-                TraceId.parse(traceparent.substring(TRACE_ID_START, TRACE_ID_END)), TraceId.NONE);
+        Matcher fields = TRACEPARENT_FORMAT.matcher(traceparent);
+        return fields.matches() ? Objects.requireNonNull(TraceId.parse(fields.group(1))) : TraceId.NONE;
+    }
+
+    /** A repeated header is malformed. */
+    private static @Nullable String findTraceparent(HttpHeaders headers) {
+        Iterator<String> values = headers.valueStringIterator(TRACEPARENT);
+        String first = values.hasNext() ? values.next() : null;
+        return values.hasNext() ? null : first;
     }
 
     /** The library decoders replace invalid UTF-8, which would map distinct keys to one. */

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -16,40 +17,45 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection. Pipelined requests run concurrently, and are answered in order. Confined to the event loop.
+ * One client connection. A pipelined request starts when the one before it has its response (RFC 9112, 9.3.2), and the
+ * client has read most of that. Confined to the event loop.
  *
  * <p>The rest of a rejected body is read and discarded, because many clients read nothing until they have sent it all.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-    private static final byte[] EMPTY_BODY = new byte[0];
     private static final int BODY_TIMEOUT_DIVISOR = 10;
 
     private final HttpServer server;
     private final Channel channel;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private final Runnable flushTask = this::flush;
+    private final BufferBudget.Reservation decoderReservation;
     /** The exchange whose body is arriving; null while a body is discarded. */
     private @Nullable Exchange receiving;
 
+    private boolean handlerRunning;
+    private boolean advancing;
     private boolean lastRequestSeen;
+    private boolean closing;
     private boolean flushRequested;
     private int idleMillis;
 
     HttpConnection(HttpServer server, Channel channel) {
         this.server = server;
         this.channel = channel;
+        decoderReservation = server.getRequestBudget().createReservation(channel, this::discardInput);
     }
 
     @Override
@@ -61,26 +67,36 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             Exchange exchange = receiving;
             if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
-                closeAsMalformed(part.decoderResult().cause());
+                endInput("malformed HTTP request: "
+                        + part.decoderResult().cause().getMessage());
             } else if (exchange != null && message instanceof HttpContent content) {
                 exchange.receive(content);
             }
+            advance();
         } finally {
             ReferenceCountUtil.release(message);
         }
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+            // A new task, because TLS may report the closure before it has passed on the last data.
+            server.getLoop().execute(() -> endInput("the connection's input ended within the body"));
+        }
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         idleMillis = 0;
+        advance();
         updateAutoRead();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (receiving != null) {
-            receiving.reject(ErrorCode.INVALID_REQUEST, "the connection closed within the body");
-        }
+        decoderReservation.release();
+        dropExchangesAfter(handlerRunning ? exchanges.peek() : null);
     }
 
     @Override
@@ -91,9 +107,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    void reserveDecoderBytes(long bytes) {
+        if (bytes == 0 || (lastRequestSeen && channel.pipeline().get(RequestDecoder.class) == null)) {
+            decoderReservation.release();
+        } else if (decoderReservation.tryResize(bytes, bytes)) {
+            decoderReservation.unpin(0);
+        } else {
+            discardInput();
+        }
+    }
+
     void tick(int elapsedMillis) {
-        boolean waitsForHandler = !exchanges.isEmpty() && exchanges.peek() != receiving;
-        idleMillis = waitsForHandler ? 0 : idleMillis + elapsedMillis;
+        idleMillis = handlerRunning ? 0 : idleMillis + elapsedMillis;
         // A stalled body holds a part of the memory that all clients share, so it gets less time.
         int timeoutMillis = server.getLimits().idleTimeoutMillis() / (receiving == null ? 1 : BODY_TIMEOUT_DIVISOR);
         if (idleMillis > timeoutMillis) {
@@ -105,61 +130,114 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.flush().close();
     }
 
+    /** Closes a connection without a running request. A request that is in transit gets 429, and has not run. */
+    void evict(String message) {
+        dropExchangesAfter(null);
+        if (!closing) {
+            closing = true;
+            FullHttpResponse response = Responses.createError(ErrorCode.OVERLOADED, message);
+            HttpUtil.setKeepAlive(response, false);
+            channel.write(response);
+        }
+        close();
+    }
+
     private void beginRequest(HttpRequest head) {
         Exchange exchange = new Exchange(head);
         receiving = exchange;
         exchanges.add(exchange);
+        lastRequestSeen = !HttpUtil.isKeepAlive(head);
         updateAutoRead();
-        if (!HttpUtil.isKeepAlive(head)) {
-            exchange.closeAfterResponse();
-        }
-        if (head.decoderResult().isFailure()) {
-            return;
-        }
-        exchange.declaredBytes = HttpUtil.getContentLength(head, -1L);
-        boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
-        if (exchange.declaredBytes > server.getLimits().maxBodyBytes()) {
-            if (expectsContinue) {
-                exchange.closeAfterResponse();
+        if (exchanges.size() > 1) {
+            if (!exchange.buffer.tryReserveHead(head)) {
+                exchange.rejectAsOverloaded();
+                return;
             }
+            exchange.reservation.unpin(0);
+        }
+        if (exchange.buffer.exceedsLimit(0)) {
             exchange.rejectAsTooLarge();
-        } else if (expectsContinue && exchanges.size() == 1) {
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
-    /** The decoder reads nothing after a failure, so the connection closes once its last request is answered. */
-    private void closeAsMalformed(Throwable cause) {
-        Exchange last = exchanges.peekLast();
-        if (last == null) {
-            close();
+    /** Takes no further request. The complete ones still run, and the connection closes after their responses. */
+    private void endInput(String incompleteRequestMessage) {
+        lastRequestSeen = true;
+        if (receiving != null) {
+            receiving.reject(ErrorCode.INVALID_REQUEST, incompleteRequestMessage);
+        }
+        advance();
+    }
+
+    private void discardInput() {
+        decoderReservation.release();
+        lastRequestSeen = true;
+        if (receiving != null) {
+            receiving.rejectAsOverloaded();
+        }
+        channel.pipeline().remove(RequestDecoder.class);
+        server.getLoop().execute(this::advance);
+    }
+
+    /** Drops the requests after {@code last}, or all if it is null, and takes no further one. */
+    private void dropExchangesAfter(@Nullable Exchange last) {
+        lastRequestSeen = true;
+        receiving = null;
+        while (!exchanges.isEmpty() && !exchanges.getLast().equals(last)) {
+            exchanges.removeLast().reservation.release();
+        }
+    }
+
+    /** Writes the first exchange's response and starts the next, as long as handlers respond at once. */
+    private void advance() {
+        if (advancing || closing) {
             return;
         }
-        last.closeAfterResponse();
-        if (last.equals(receiving)) {
-            last.reject(ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + cause.getMessage());
+        advancing = true;
+        try {
+            while (!handlerRunning && !exchanges.isEmpty() && channel.isWritable()) {
+                Exchange first = exchanges.getFirst();
+                if (first.response != null) {
+                    exchanges.removeFirst().reservation.release();
+                    writeResponse(first.head, first.response);
+                } else if (first.equals(receiving)) {
+                    first.sendContinue();
+                    break;
+                } else {
+                    first.start();
+                }
+            }
+        } finally {
+            advancing = false;
+        }
+        if (lastRequestSeen && exchanges.isEmpty() && channel.isActive()) {
+            closing = true;
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
 
-    private void writeFinishedResponses() {
-        for (Exchange first = exchanges.peek(); first != null && first.response != null; first = exchanges.peek()) {
-            exchanges.remove();
-            FullHttpResponse response = first.head.method().equals(HttpMethod.HEAD)
-                    ? first.response.replace(Unpooled.EMPTY_BUFFER)
-                    : first.response;
-            if (first.isLast || !first.head.protocolVersion().isKeepAliveDefault()) {
-                HttpUtil.setKeepAlive(
-                        response.headers(), first.isLast ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, !first.isLast);
-            }
-            if (first.isLast) {
-                channel.write(response).addListener(ChannelFutureListener.CLOSE);
-            } else {
-                channel.write(response, channel.voidPromise());
-            }
-            if (!flushRequested) {
-                flushRequested = true;
-                server.getLoop().executeAtEndOfTurn(flushTask);
-            }
+    private void writeResponse(HttpRequest head, FullHttpResponse finished) {
+        FullHttpResponse response =
+                head.method().equals(HttpMethod.HEAD) ? finished.replace(Unpooled.EMPTY_BUFFER) : finished;
+        boolean isLast = lastRequestSeen && exchanges.isEmpty();
+        if (isLast || !head.protocolVersion().isKeepAliveDefault()) {
+            HttpUtil.setKeepAlive(response.headers(), isLast ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, !isLast);
+        }
+        int bytes = response.content().readableBytes();
+        if (bytes <= HttpLimits.WRITE_BUFFER_BYTES) {
+            channel.write(response, channel.voidPromise());
+        } else {
+            BufferBudget.Reservation reservation =
+                    server.getResponseBudget().createReservation(channel, channel::close);
+            reservation.forceResize(bytes);
+            reservation.unpin(0);
+            channel.write(response)
+                    .addListener(_ -> reservation.release())
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        }
+        if (!flushRequested) {
+            flushRequested = true;
+            server.getLoop().executeAtEndOfTurn(flushTask);
         }
     }
 
@@ -169,68 +247,69 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         updateAutoRead();
     }
 
+    /** Pipelined requests wait in the socket, except those of the last read. */
     private void updateAutoRead() {
-        channel.config().setAutoRead(channel.isWritable() && exchanges.size() < HttpLimits.MAX_PIPELINE_DEPTH);
+        channel.config().setAutoRead(channel.isWritable() && exchanges.size() <= 1);
     }
 
     /** One request and its response. */
     private final class Exchange implements Consumer<FullHttpResponse> {
         private final HttpRequest head;
-        private long declaredBytes;
-        private byte[] body = EMPTY_BODY;
-        private int bodyBytes;
-        private int reservedBytes;
-        private boolean isLast;
+        private final BufferBudget.Reservation reservation;
+        private final RequestBuffer buffer;
+        private boolean expectsContinue;
         private @Nullable FullHttpResponse response;
 
         Exchange(HttpRequest head) {
             this.head = head;
+            reservation = server.getRequestBudget().createReservation(channel, this::rejectAsOverloaded);
+            buffer = new RequestBuffer(reservation, head, server.getLimits().maxBodyBytes());
+            expectsContinue = HttpUtil.is100ContinueExpected(head);
         }
 
         @Override
         public void accept(FullHttpResponse finished) {
-            server.releaseBodyBytes(reservedBytes);
-            body = EMPTY_BODY;
+            reservation.release();
+            buffer.discardBody();
             response = finished;
-            if (channel.isActive()) {
-                writeFinishedResponses();
+            handlerRunning = false;
+            if (channel.isOpen()) {
+                server.markWaiting(HttpConnection.this);
+                advance();
             }
-        }
-
-        void closeAfterResponse() {
-            isLast = true;
-            lastRequestSeen = true;
         }
 
         void receive(HttpContent content) {
             int chunkBytes = content.content().readableBytes();
-            if (chunkBytes > server.getLimits().maxBodyBytes() - bodyBytes) {
+            expectsContinue = false;
+            if (buffer.exceedsLimit(chunkBytes)) {
                 rejectAsTooLarge();
+            } else if (!buffer.tryAppend(content.content())) {
+                rejectAsOverloaded();
+            } else {
+                receiving = content instanceof LastHttpContent ? null : this;
+                if (receiving != null || exchanges.size() > 1 || !channel.isWritable()) {
+                    reservation.unpin(chunkBytes);
+                }
+            }
+        }
+
+        void sendContinue() {
+            if (expectsContinue) {
+                expectsContinue = false;
+                channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        }
+
+        void start() {
+            if (head.method().equals(HttpMethod.POST) && server.isAtCallLimit()) {
+                reject(ErrorCode.OVERLOADED, server.describeConnectionLimit());
                 return;
             }
-            // The array grows with what has arrived, so a declared length alone allocates nothing.
-            long limit = declaredBytes < 0 ? server.getLimits().maxBodyBytes() : declaredBytes;
-            int capacity = body.length >= bodyBytes + chunkBytes
-                    ? body.length
-                    : (int) Math.max(bodyBytes + chunkBytes, Math.min(2L * body.length, limit));
-            if (!server.tryReserveBodyBytes(capacity - reservedBytes)) {
-                reject(
-                        ErrorCode.OVERLOADED,
-                        "the shard holds its limit of " + server.getLimits().maxTotalBodyBytes()
-                                + " bytes of request bodies");
-                return;
-            }
-            reservedBytes = capacity;
-            if (body.length < capacity) {
-                body = Arrays.copyOf(body, capacity);
-            }
-            content.content().readBytes(body, bodyBytes, chunkBytes);
-            bodyBytes += chunkBytes;
-            if (content instanceof LastHttpContent) {
-                receiving = null;
-                server.getHandler()
-                        .handle(head, body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes), this);
-            }
+            reservation.pin();
+            handlerRunning = true;
+            server.markRunning(HttpConnection.this);
+            server.getHandler().handle(head, buffer.getBody(), this);
         }
 
         void rejectAsTooLarge() {
@@ -240,9 +319,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                             + server.getLimits().maxBodyBytes() + ")");
         }
 
+        /** A queue of refusals would take memory too, so a pipelined request's refusal is the last response. */
+        void rejectAsOverloaded() {
+            if (exchanges.size() > 1) {
+                dropExchangesAfter(this);
+            }
+            reject(
+                    ErrorCode.OVERLOADED,
+                    "the shard holds its limit of " + server.getLimits().maxTotalBodyBytes()
+                            + " bytes of request bodies");
+            // A new task, because an eviction runs within another connection's read.
+            server.getLoop().execute(HttpConnection.this::advance);
+        }
+
         void reject(ErrorCode code, String message) {
-            receiving = null;
-            accept(Responses.createError(code, message));
+            if (equals(receiving)) {
+                receiving = null;
+            }
+            // A client that waits for 100 may or may not send the body.
+            lastRequestSeen |= expectsContinue;
+            buffer.discardBody();
+            response = Responses.createError(code, message);
         }
     }
 }

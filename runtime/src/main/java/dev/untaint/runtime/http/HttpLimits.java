@@ -1,27 +1,47 @@
 package dev.untaint.runtime.http;
 
+import dev.untaint.transport.ProcessLimits;
+
 /**
  * What an {@link HttpServer} accepts.
  *
  * @param maxRequestLineBytes a longer request line gets 400
  * @param maxBodyBytes a larger body gets 400
- * @param maxTotalBodyBytes a request gets 429 if the bodies of all unanswered requests would exceed this
- * @param maxConnections a further connection gets 429, and is closed
+ * @param maxTotalBodyBytes for all unanswered requests; beyond it, a stalled or larger upload gets 429, or else the new
+ *     request
+ * @param maxTotalResponseBytes for all large responses that wait for their clients; beyond it, the connection of the
+ *     oldest is closed
+ * @param maxConnections beyond it, the connection that has waited longest for its client gets 429, and is closed
  * @param idleTimeoutMillis a connection is closed after this long without input, or a tenth of it within a body
  */
 public record HttpLimits(
-        int maxRequestLineBytes, int maxBodyBytes, long maxTotalBodyBytes, int maxConnections, int idleTimeoutMillis) {
+        int maxRequestLineBytes,
+        int maxBodyBytes,
+        long maxTotalBodyBytes,
+        long maxTotalResponseBytes,
+        int maxConnections,
+        int idleTimeoutMillis) {
     /** Larger headers get 400. */
     static final int MAX_HEADER_BYTES = 16 << 10;
 
-    /** A connection is not read while it has this many unanswered requests. */
-    static final int MAX_PIPELINE_DEPTH = 128;
+    /** The heap of a parsed header, without its text. */
+    static final int HEADER_OVERHEAD_BYTES = 128;
 
-    /** Returns the default limits for the given key and body sizes. Bodies get at most a quarter of the heap. */
+    /** Bodies up to this size have a reserve beyond {@code maxTotalBodyBytes}. */
+    static final int SMALL_BODY_BYTES = 64 << 10;
+
+    /** A connection starts no request while more output than this waits for its socket. */
+    static final int WRITE_BUFFER_BYTES = 16 << 10;
+
+    /** Returns the default limits for the given key and body sizes. Each budget is at most a quarter of the heap. */
     public static HttpLimits create(int maxKeyBytes, int maxBodyBytes) {
-        long totalBodyBytes = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 4);
-        // Percent-encoding triples a key.
+        long heapShareBytes = Runtime.getRuntime().maxMemory() / 4;
         return new HttpLimits(
-                3 * maxKeyBytes + 4_096, maxBodyBytes, Math.max(totalBodyBytes, 2L * maxBodyBytes), 16_384, 300_000);
+                3 * maxKeyBytes + 4_096, // Percent-encoding triples a key.
+                maxBodyBytes,
+                Math.max(Math.min(64 << 20, heapShareBytes), 2L * maxBodyBytes),
+                heapShareBytes,
+                ProcessLimits.getMaxHttpConnections(),
+                300_000);
     }
 }

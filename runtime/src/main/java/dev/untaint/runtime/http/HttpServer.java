@@ -1,15 +1,15 @@
 package dev.untaint.runtime.http;
 
-import dev.untaint.api.ErrorCode;
 import dev.untaint.transport.NodeEventLoop;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
@@ -23,15 +23,22 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class HttpServer implements AutoCloseable {
     private static final int TICKS_PER_IDLE_TIMEOUT = 10;
+    private static final int RESERVED_CONNECTIONS_DIVISOR = 16;
+    private static final WriteBufferWaterMark WRITE_BUFFER =
+            new WriteBufferWaterMark(HttpLimits.WRITE_BUFFER_BYTES / 2, HttpLimits.WRITE_BUFFER_BYTES);
 
     private final NodeEventLoop loop;
     private final HttpLimits limits;
     private final RequestHandler handler;
     private final @Nullable SSLContext tls;
     private final Set<HttpConnection> connections = new HashSet<>();
+    /** The connections without a running request, in the order in which their last one ended. */
+    private final SequencedSet<HttpConnection> waitingConnections = new LinkedHashSet<>();
+
+    private final BufferBudget requestBudget;
+    private final BufferBudget responseBudget;
     private final Channel listener;
     private final Future<?> ticker;
-    private long reservedBodyBytes;
 
     /**
      * Starts to listen, with plain HTTP if {@code tls} is null.
@@ -48,6 +55,8 @@ public final class HttpServer implements AutoCloseable {
         this.loop = loop;
         this.limits = limits;
         this.handler = handler;
+        this.requestBudget = new BufferBudget(limits.maxTotalBodyBytes());
+        this.responseBudget = new BufferBudget(limits.maxTotalResponseBytes());
         this.listener = loop.listen(address, this::accept);
         int tickMillis = limits.idleTimeoutMillis() / TICKS_PER_IDLE_TIMEOUT;
         this.ticker = loop.scheduleRepeatedly(
@@ -78,37 +87,51 @@ public final class HttpServer implements AutoCloseable {
         return handler;
     }
 
-    boolean tryReserveBodyBytes(int byteCount) {
-        if (reservedBodyBytes + byteCount > limits.maxTotalBodyBytes()) {
-            return false;
-        }
-        reservedBodyBytes += byteCount;
-        return true;
+    BufferBudget getRequestBudget() {
+        return requestBudget;
     }
 
-    void releaseBodyBytes(int byteCount) {
-        reservedBodyBytes -= byteCount;
+    BufferBudget getResponseBudget() {
+        return responseBudget;
+    }
+
+    void markRunning(HttpConnection connection) {
+        waitingConnections.remove(connection);
+    }
+
+    void markWaiting(HttpConnection connection) {
+        waitingConnections.addLast(connection);
+    }
+
+    private void removeConnection(HttpConnection connection) {
+        connections.remove(connection);
+        waitingConnections.remove(connection);
+    }
+
+    /** Calls never occupy all connections, so a health check always finds one to replace. */
+    boolean isAtCallLimit() {
+        int reservedCount = Math.ceilDiv(limits.maxConnections(), RESERVED_CONNECTIONS_DIVISOR);
+        return connections.size() - waitingConnections.size() >= limits.maxConnections() - reservedCount;
+    }
+
+    String describeConnectionLimit() {
+        return "the shard has reached its limit of " + limits.maxConnections() + " connections";
     }
 
     private void accept(Channel channel) {
-        channel.pipeline().addLast(new HttpResponseEncoder());
-        if (connections.size() >= limits.maxConnections()) {
-            if (tls != null) {
-                channel.close(); // A response would cost a handshake.
-                return;
-            }
-            String message = "the shard has reached its limit of " + limits.maxConnections() + " connections";
-            loop.execute(() -> channel.writeAndFlush(Responses.createError(ErrorCode.OVERLOADED, message))
-                    .addListener(ChannelFutureListener.CLOSE));
-            return;
+        if (connections.size() >= limits.maxConnections() && !waitingConnections.isEmpty()) {
+            HttpConnection oldest = waitingConnections.getFirst();
+            removeConnection(oldest);
+            oldest.evict(describeConnectionLimit());
         }
-        HttpDecoderConfig config = new HttpDecoderConfig()
-                .setMaxInitialLineLength(limits.maxRequestLineBytes())
-                .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setWriteBufferWaterMark(WRITE_BUFFER);
         HttpConnection connection = new HttpConnection(this, channel);
         connections.add(connection);
-        channel.closeFuture().addListener(closed -> connections.remove(connection));
-        channel.pipeline().addLast(new HttpRequestDecoder(config));
+        markWaiting(connection);
+        channel.closeFuture().addListener(closed -> removeConnection(connection));
+        channel.pipeline()
+                .addLast(new HttpResponseEncoder(), new RequestDecoder(limits, connection::reserveDecoderBytes));
         if (tls != null) {
             ClientCertificateHandler.addTls(channel.pipeline(), tls);
         }

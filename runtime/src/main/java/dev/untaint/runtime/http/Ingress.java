@@ -10,9 +10,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** The routes of a shard: calls, health and counters. Confined to the event loop. */
 public final class Ingress implements RequestHandler {
+    private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/]+");
+
     private final IngressBackend backend;
 
     public Ingress(IngressBackend backend) {
@@ -21,8 +24,7 @@ public final class Ingress implements RequestHandler {
 
     @Override
     public void handle(HttpRequest head, byte[] body, Consumer<FullHttpResponse> respond) {
-        int queryStart = head.uri().indexOf('?');
-        String path = queryStart < 0 ? head.uri() : head.uri().substring(0, queryStart);
+        String path = getPath(head.uri());
         if (!head.method().equals(HttpMethod.POST) || !path.startsWith(CallRequest.PATH_PREFIX)) {
             respond.accept(getResource(head.method(), path));
             return;
@@ -32,6 +34,13 @@ public final class Ingress implements RequestHandler {
         } catch (UntaintException e) {
             respond.accept(Responses.createError(e.code(), String.valueOf(e.getMessage())));
         }
+    }
+
+    /** Returns the path of a {@code target} in origin form or absolute form (RFC 9112, 3.2). */
+    private static String getPath(String target) {
+        int queryStart = target.indexOf('?');
+        String path = queryStart < 0 ? target : target.substring(0, queryStart);
+        return path.startsWith("/") ? path : SCHEME_AND_AUTHORITY.matcher(path).replaceFirst("");
     }
 
     private FullHttpResponse getResource(HttpMethod method, String path) {

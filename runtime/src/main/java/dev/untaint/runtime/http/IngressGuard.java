@@ -9,6 +9,9 @@ import dev.untaint.transport.NodeEventLoop;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -127,11 +130,12 @@ public final class IngressGuard implements RequestHandler {
         }
         try {
             // A header holds one byte per character.
+            ByteBuffer utf8 = StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(principal));
             head.headers()
                     .set(
                             CallRequest.PRINCIPAL,
-                            new String(principal.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1));
-        } catch (IllegalArgumentException invalidCharacter) {
+                            StandardCharsets.ISO_8859_1.decode(utf8).toString());
+        } catch (IllegalArgumentException | CharacterCodingException invalidCharacter) {
             failCall(invalidCharacter, respond);
             return;
         }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,11 +26,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IngressTest implements IngressBackend {
     private static final int MAX_BODY_BYTES = 1_000;
+    private static final int LARGE_OUTPUT_BYTES = 24 << 20;
+    private static final String HEALTH_CHECK = "GET /health/live HTTP/1.1\r\n\r\n";
 
     private final List<CallRequest> requests = new CopyOnWriteArrayList<>();
     private final List<Runnable> deferredResponses = new CopyOnWriteArrayList<>();
     private final NodeEventLoop loop = new NodeEventLoop("test");
-    private HttpServer server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 8, 60_000));
+    private HttpServer server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1 << 20, 8, 60_000));
     private volatile boolean ready;
 
     @AfterEach
@@ -46,7 +50,8 @@ class IngressTest implements IngressBackend {
     public void submit(CallRequest request, Consumer<CallResponse> respond) {
         requests.add(request);
         ErrorCode error = request.handler().equals("fail") ? ErrorCode.HANDLER_FAILED : null;
-        Runnable response = () -> respond.accept(new CallResponse(error, request.body(), 0x2a, 3, error == null));
+        byte[] output = request.handler().equals("large") ? new byte[LARGE_OUTPUT_BYTES] : request.body();
+        Runnable response = () -> respond.accept(new CallResponse(error, output, 0x2a, 3, error == null));
         if (request.handler().equals("defer")) {
             deferredResponses.add(response);
         } else {
@@ -112,19 +117,93 @@ class IngressTest implements IngressBackend {
     }
 
     @Test
-    void answersPipelinedRequestsInOrder() throws IOException {
+    void startsAPipelinedRequestWhenItsPredecessorHasEnded() throws IOException {
+        server.close();
+        server = startServer(HttpLimits.create(100, MAX_BODY_BYTES));
         try (Socket socket = connect()) {
-            write(socket, formatPost("/v1/s/k/defer", "", "0"));
-            for (int index = 1; index < 300; index++) {
-                write(socket, formatPost("/v1/s/k/echo", "", "" + index));
-            }
-            await().until(() -> requests.size() >= HttpLimits.MAX_PIPELINE_DEPTH);
-            loop.run(deferredResponses.getFirst());
+            write(
+                    socket,
+                    IntStream.range(0, 1_000)
+                            .mapToObj(index ->
+                                    formatPost(index % 500 == 0 ? "/v1/s/k/defer" : "/v1/s/k/echo", "", "" + index))
+                            .collect(Collectors.joining()));
 
-            for (int index = 0; index < 300; index++) {
+            for (int index = 0; index < 1_000; index++) {
+                if (index % 500 == 0) {
+                    await().until(() -> !deferredResponses.isEmpty());
+                    assertThat(loop.call(requests::size)).isEqualTo(index + 1);
+                    loop.run(deferredResponses.removeFirst());
+                }
                 assertThat(readResponse(socket)).endsWith("\r\n\r\n" + index);
             }
         }
+    }
+
+    @Test
+    void runsNothingAfterAPipelinedRequestThatExceedsTheMemoryLimit() throws IOException {
+        try (Socket socket = connect()) {
+            write(
+                    socket,
+                    formatPost("/v1/s/k/defer", "", "0")
+                            + formatPost("/v1/s/k/echo", "", "1").repeat(5));
+            await().until(() -> !deferredResponses.isEmpty());
+            loop.run(deferredResponses.getFirst());
+
+            assertThat(readResponse(socket)).endsWith("0");
+            assertThat(readResponse(socket)).endsWith("1");
+            assertThat(readResponse(socket)).contains("429", "connection: close");
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(requests).hasSize(2);
+        }
+    }
+
+    @Test
+    void respondsAfterAHalfClose() throws IOException {
+        try (Socket socket = connect()) {
+            String truncated = formatPost("/v1/s/k/echo", "", "22").replace("22", "2");
+            write(socket, formatPost("/v1/s/k/defer", "", "1") + truncated);
+            socket.shutdownOutput();
+            await().until(() -> !deferredResponses.isEmpty());
+            loop.run(deferredResponses.getFirst());
+
+            assertThat(readResponse(socket)).startsWith("HTTP/1.1 200").endsWith("1");
+            assertThat(readResponse(socket)).contains("400", "ended within the body");
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(requests).hasSize(1);
+        }
+        try (Socket unused = connect()) {
+            unused.shutdownOutput();
+            assertThat(unused.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void acceptsATargetInAbsoluteForm() throws IOException {
+        assertThat(exchange(formatPost("HTTP://example.com:80/v1/s/k/echo?a=/b", "", "1")))
+                .startsWith("HTTP/1.1 200");
+        assertThat(exchange("GET https://[::1]/health/live HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "00-%s-00f067aa0ba902b7-01,true",
+        "01-%s-00f067aa0ba902b7-01-future,true",
+        "01-%s-00f067aa0ba902b7-01future,false",
+        "00-%s-00f067aa0ba902b7-01-,false",
+        "ff-%s-00f067aa0ba902b7-01,false",
+        "zz-%s-00f067aa0ba902b7-01,false",
+        "00-%S-00f067aa0ba902b7-01,false",
+        "00-%s-0000000000000000-01,false",
+        "00-%s-00f067aa0ba902bx-01,false",
+        "00-%s-00f067aa0ba902b7-0x,false",
+        "'00-%1$s-00f067aa0ba902b7-01\r\ntraceparent: 00-%1$s-00f067aa0ba902b8-01',false"
+    })
+    void recordsOnlyAValidTraceparent(String format, boolean isValid) throws IOException {
+        TraceId traceId = new TraceId(10, 11);
+
+        exchange(formatPost("/v1/s/k/echo", "traceparent: " + format.formatted(traceId) + "\r\n", ""));
+
+        assertThat(requests.getFirst().traceId()).isEqualTo(isValid ? traceId : TraceId.NONE);
     }
 
     @Test
@@ -154,20 +233,89 @@ class IngressTest implements IngressBackend {
     }
 
     @Test
-    void refusesSurplusConnectionAndClosesIdleOne() throws IOException {
+    void evictsTheOldestWaitingConnectionAndClosesAnIdleOne() throws IOException {
         server.close();
-        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1, 2_000));
-        try (Socket first = connect();
-                Socket second = connect()) {
-            assertThat(readResponse(second)).contains("429", "1 connections");
-            assertThat(first.getInputStream().read()).isEqualTo(-1);
+        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1 << 20, 2, 2_000));
+        try (Socket running = connect()) {
+            write(running, formatPost("/v1/s/k/defer", "", "1"));
+            await().until(() -> !deferredResponses.isEmpty());
+            try (Socket idle = connect();
+                    Socket newest = connect()) {
+                assertThat(readResponse(idle)).contains("429", "2 connections");
+                assertThat(idle.getInputStream().read()).isEqualTo(-1);
+
+                write(newest, formatPost("/v1/s/k/defer", "", "2") + HEALTH_CHECK);
+                assertThat(readResponse(newest)).contains("429", "2 connections");
+                assertThat(readResponse(newest)).startsWith("HTTP/1.1 200");
+                assertThat(newest.getInputStream().read()).isEqualTo(-1);
+            }
+            loop.run(deferredResponses.getFirst());
+            assertThat(readResponse(running)).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void evictsALargerOrStalledUpload() throws IOException {
+        String upload = formatPost("/v1/s/k/echo", "", "1".repeat(MAX_BODY_BYTES));
+        try (Socket slow = connect()) {
+            sendIncompleteRequest(slow, upload.substring(0, upload.length() - 1));
+            assertThat(exchange(formatPost("/v1/s/k/echo", "", "2".repeat(900))))
+                    .startsWith("HTTP/1.1 200");
+            assertThat(readResponse(slow)).startsWith("HTTP/1.1 429");
+
+            write(slow, "1");
+            sendIncompleteRequest(slow, upload.substring(0, upload.length() - 100));
+            await().until(() -> {
+                write(slow, "1");
+                return exchange(upload).startsWith("HTTP/1.1 200");
+            });
+            assertThat(readResponse(slow)).startsWith("HTTP/1.1 429");
+            assertThat(requests).hasSize(2);
+        }
+    }
+
+    @Test
+    void evictsAnIncompleteHead() throws IOException {
+        try (Socket slow = connect()) {
+            sendIncompleteRequest(slow, "POST / HTTP/1.1\r\n" + "a:\r\n".repeat(8));
+
+            assertThat(exchange(formatPost("/v1/s/k/echo", "", "2".repeat(900))))
+                    .startsWith("HTTP/1.1 200");
+            assertThat(slow.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void admitsASmallRequestWhileLargeOnesRun() throws IOException {
+        server.close();
+        server = startServer(new HttpLimits(200, 1 << 20, 1 << 20, 1 << 20, 8, 60_000));
+        try (Socket socket = connect()) {
+            write(socket, formatPost("/v1/s/k/defer", "", "1".repeat(1 << 20)));
+            await().until(() -> !deferredResponses.isEmpty());
+
+            assertThat(exchange(formatPost("/v1/s/k/echo", "", "2"))).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void boundsTheResponsesThatClientsDoNotRead() throws IOException {
+        server.close();
+        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1 << 20, LARGE_OUTPUT_BYTES, 8, 60_000));
+        String request = formatPost("/v1/s/k/large", "", "");
+        try (Socket slow = connect()) {
+            write(slow, request.repeat(10));
+            await().until(() -> !requests.isEmpty());
+
+            assertThat(exchange(request).length()).isGreaterThan(LARGE_OUTPUT_BYTES);
+            assertThat(slow.getInputStream().readAllBytes().length).isLessThan(LARGE_OUTPUT_BYTES);
+            assertThat(requests).hasSize(2);
         }
     }
 
     @Test
     void freesTheMemoryOfAStalledBody() throws IOException {
         server.close();
-        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 8, 20_000));
+        server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1 << 20, 8, 20_000));
         String request = formatPost("/v1/s/k/echo", "", "1".repeat(MAX_BODY_BYTES));
         try (Socket stalled = connect()) {
             write(stalled, request.substring(0, request.length() - 1));
@@ -224,6 +372,12 @@ class IngressTest implements IngressBackend {
             write(socket, request);
             return readResponse(socket);
         }
+    }
+
+    /** Returns when the server has read {@code text}. */
+    private static void sendIncompleteRequest(Socket socket, String text) throws IOException {
+        write(socket, HEALTH_CHECK + text);
+        readResponse(socket);
     }
 
     private static String formatPost(String path, String headers, String body) {
