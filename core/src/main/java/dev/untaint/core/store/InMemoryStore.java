@@ -32,8 +32,13 @@ public final class InMemoryStore implements Store {
     }
 
     @Override
-    public synchronized void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
-        for (Map.Entry<byte[], byte[]> entry : entries.tailMap(prefix, true).entrySet()) {
+    public void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+        scanFrom(prefix, prefix, visitor);
+    }
+
+    @Override
+    public synchronized void scanFrom(byte[] prefix, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
+        for (Map.Entry<byte[], byte[]> entry : entries.tailMap(firstKey, true).entrySet()) {
             if (!StoreLayout.hasPrefix(entry.getKey(), prefix) || !visitor.test(entry.getKey(), entry.getValue())) {
                 return;
             }

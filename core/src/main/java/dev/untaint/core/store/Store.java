@@ -1,6 +1,7 @@
 package dev.untaint.core.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ public interface Store {
 
     /** Visits the entries whose keys start with {@code prefix}, in unsigned order, until the visitor returns false. */
     void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor);
+
+    /** Like {@link #scan}, but only for the keys from {@code firstKey} on, which starts with {@code prefix}. */
+    default void scanFrom(byte[] prefix, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
+        scan(prefix, (key, value) -> Arrays.compareUnsigned(key, firstKey) < 0 || visitor.test(key, value));
+    }
 
     /** Atomically applies {@code mutations} in order and saves {@code appliedPosition}, which may be negative. */
     void write(List<Mutation> mutations, long appliedPosition);

@@ -86,9 +86,14 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
+        scanFrom(prefix, prefix, visitor);
+    }
+
+    @Override
+    public void scanFrom(byte[] prefix, byte[] firstKey, BiPredicate<byte[], byte[]> visitor) {
         access(current -> {
             if (current != null) {
-                scanDatabase(current, prefix, visitor);
+                scanDatabase(current, prefix, firstKey, visitor);
             }
             return null;
         });
@@ -213,14 +218,15 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     /** The upper bound keeps the iterator from walking over the tombstones of later keys. */
-    private static void scanDatabase(RocksDB database, byte[] prefix, BiPredicate<byte[], byte[]> visitor)
+    private static void scanDatabase(
+            RocksDB database, byte[] prefix, byte[] firstKey, BiPredicate<byte[], byte[]> visitor)
             throws RocksDBException {
         byte[] end = findPrefixEnd(prefix);
         try (Slice bound = end == null ? null : new Slice(end);
                 ReadOptions readOptions =
                         bound == null ? new ReadOptions() : new ReadOptions().setIterateUpperBound(bound);
                 RocksIterator entries = database.newIterator(readOptions)) {
-            entries.seek(prefix.length == 0 ? FIRST_DATA_KEY : prefix);
+            entries.seek(firstKey.length == 0 ? FIRST_DATA_KEY : firstKey);
             while (entries.isValid() && visitor.test(entries.key(), entries.value())) {
                 entries.next();
             }
