@@ -42,6 +42,10 @@ public final class ByteReader {
         schemaVersion = version;
     }
 
+    int getSchemaVersion() {
+        return schemaVersion;
+    }
+
     /** Returns the reader of a component that exists {@link Since} {@code version}. */
     public ByteReader selectReader(int version) {
         return schemaVersion >= version ? this : new ByteReader(new byte[1]);

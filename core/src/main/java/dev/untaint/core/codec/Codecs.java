@@ -105,7 +105,8 @@ public final class Codecs {
         } else if (type.isEnum()) {
             return createEnumCodec(type.getEnumConstants());
         } else if (type.isRecord()) {
-            return new RecordCodec(type);
+            RecordCodec codec = new RecordCodec(type);
+            return type.isAnnotationPresent(SelfVersioned.class) ? new SelfVersionedCodec(codec) : codec;
         } else if (type.isSealed()) {
             return new SealedCodec(type);
         }

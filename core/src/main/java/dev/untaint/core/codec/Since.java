@@ -10,7 +10,8 @@ import java.lang.annotation.Target;
  * zero byte: 0, false, an empty string, array or list, the first enum constant, or null. A component of a record or
  * sealed type must therefore be nullable.
  *
- * <p>It takes effect only where the version is stored: in snapshot files and behind a {@link VersionedCodec}.
+ * <p>It takes effect only where the version is stored: in snapshot files, behind a {@link VersionedCodec}, and in a
+ * {@link SelfVersioned} record.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)

@@ -1,5 +1,6 @@
 package dev.untaint.core.record;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +22,18 @@ public record RequestInfo(
     /** Returns false for the descendants and the sender of a resubmitted request, too. */
     public boolean isResubmitted() {
         return rerun != null && rerun.requestId() == id;
+    }
+
+    /** Returns the child request {@code childId} that this one sends. */
+    public RequestInfo createChild(long childId) {
+        return new RequestInfo(childId, id, principal, traceId, rerun);
+    }
+
+    /**
+     * Returns the undone requests whose work this one repeats. New descendants are not paired with the original's, so
+     * each of them stands for all of those.
+     */
+    public List<Long> listReplacedIds() {
+        return rerun == null ? List.of() : rerun.listReplacedIds(id);
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.core.repair;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.TraceId;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,14 +11,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the marked commands: those that satisfy every component that is present.
+ * Selects the marked commands: those that satisfy every component that is present. A resubmitted request also
+ * matches by the id and time of a request that it replaces.
  *
  * @param fromMillis inclusive; 0 if the administrator gave none
  * @param toMillis inclusive
  * @param requestIds sorted
  * @param traceIds sorted
- * @param excludedIds sorted; the requests that the administrator excluded as honest. They do not affect
- *     {@link #matches}, since {@code requestIds} lacks them. Once the repair commits, no containment marks them.
+ * @param excludedIds sorted; the requests that the administrator excluded as honest. {@code requestIds} lacks
+ *     them, and what replaces one does not match. Once the repair commits, no containment marks them.
  */
 public record Selector(
         @Nullable String principal,
@@ -37,11 +39,30 @@ public record Selector(
     }
 
     public boolean matches(RequestInfo request) {
-        long timeMillis = Ids.getTimeMillis(request.id());
+        if ((principal != null && !principal.equals(request.principal()))
+                || (traceIds != null && Collections.binarySearch(traceIds, request.traceId()) < 0)) {
+            return false;
+        }
+        Rerun rerun = request.rerun();
+        if (rerun == null) {
+            return matchesId(request.id());
+        }
+        return !isExcluded(request.id())
+                && !isExcluded(rerun.originalId())
+                && rerun.earlierIds().stream().noneMatch(this::isExcluded)
+                && (matchesId(request.id())
+                        || request.listReplacedIds().stream().anyMatch(this::matchesId));
+    }
+
+    /** Evaluates the components that depend on the id alone. */
+    public boolean matchesId(long requestId) {
+        long timeMillis = Ids.getTimeMillis(requestId);
         return timeMillis >= fromMillis
                 && timeMillis <= toMillis
-                && (principal == null || principal.equals(request.principal()))
-                && (requestIds == null || Arrays.binarySearch(requestIds, request.id()) >= 0)
-                && (traceIds == null || Collections.binarySearch(traceIds, request.traceId()) >= 0);
+                && (requestIds == null || Arrays.binarySearch(requestIds, requestId) >= 0);
+    }
+
+    private boolean isExcluded(long requestId) {
+        return excludedIds != null && Arrays.binarySearch(excludedIds, requestId) >= 0;
     }
 }

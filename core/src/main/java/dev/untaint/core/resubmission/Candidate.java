@@ -24,6 +24,6 @@ public record Candidate(
             byte[] input,
             @Nullable RequestInfo sender,
             long originalMillis,
-            List<Rerun.PriorWrite> writes,
+            List<Rerun.PriorPosition> writes,
             List<Rerun.PriorEffect> effects) {}
 }

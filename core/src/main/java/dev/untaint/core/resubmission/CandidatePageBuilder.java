@@ -90,9 +90,7 @@ public final class CandidatePageBuilder {
                 && footprint.requestId() == tree.firstStep.request().id()) {
             tree.sender = footprint.sender();
         }
-        footprint
-                .writes()
-                .forEach(write -> tree.positionsByField.merge(write.fieldTerm(), write.position(), Math::min));
+        footprint.writes().forEach(write -> tree.positionsByField.merge(write.term(), write.position(), Math::min));
         tree.effects.addAll(footprint.effects());
         tree.descendantCount += footprint.childIds().length;
         for (long childId : footprint.childIds()) {
@@ -120,7 +118,7 @@ public final class CandidatePageBuilder {
                         tree.sender,
                         earlier == null ? step.timeMillis() : earlier.originalMillis(),
                         tree.positionsByField.entrySet().stream()
-                                .map(entry -> new Rerun.PriorWrite(entry.getKey(), entry.getValue()))
+                                .map(entry -> new Rerun.PriorPosition(entry.getKey(), entry.getValue()))
                                 .toList(),
                         List.copyOf(tree.effects));
         return new Candidate(tree.position, step.request(), step.key(), step.handler(), tree.skipReason, plan);

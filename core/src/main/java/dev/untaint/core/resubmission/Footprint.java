@@ -16,7 +16,7 @@ public record Footprint(
         long requestId,
         @Nullable RequestInfo sender,
         long[] childIds,
-        List<Rerun.PriorWrite> writes,
+        List<Rerun.PriorPosition> writes,
         List<Rerun.PriorEffect> effects,
         boolean hasConflict,
         boolean tooLarge) {

@@ -52,7 +52,7 @@ final class FootprintBuilder {
         if (rerun != null && step.input() != null) {
             // The request was itself resubmitted, and its records lack the effects that it did not repeat.
             effects.addAll(rerun.effects());
-            rerun.writes().forEach(write -> positionsByField.merge(write.fieldTerm(), write.position(), Math::min));
+            rerun.positions().forEach(write -> positionsByField.merge(write.term(), write.position(), Math::min));
         }
         ObservedFields observed = observedByCall.computeIfAbsent(step.callPath(), _ -> new ObservedFields());
         for (Op op : step.ops()) {
@@ -86,8 +86,8 @@ final class FootprintBuilder {
         if (countEntries() > Footprint.MAX_ENTRIES) {
             return new Footprint(requestId, null, new long[0], List.of(), List.of(), false, true);
         }
-        List<Rerun.PriorWrite> writes = new ArrayList<>();
-        positionsByField.forEach((fieldTerm, position) -> writes.add(new Rerun.PriorWrite(fieldTerm, position)));
+        List<Rerun.PriorPosition> writes = new ArrayList<>();
+        positionsByField.forEach((fieldTerm, position) -> writes.add(new Rerun.PriorPosition(fieldTerm, position)));
         return new Footprint(
                 requestId, sender, childIds.toLongArray(), writes, List.copyOf(effects), hasConflict, false);
     }

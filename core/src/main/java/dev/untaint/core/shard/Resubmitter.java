@@ -96,6 +96,9 @@ final class Resubmitter {
 
     /** Follows the record that takes the resubmitted {@code request} out of the outbox. */
     void onEnded(RequestInfo request, Op.Send send, Outcome outcome) {
+        if (!request.isResubmitted()) {
+            return;
+        }
         long originalId = Objects.requireNonNull(request.rerun()).originalId();
         busyKeys.remove(send.key());
         recordProgress(
@@ -198,7 +201,11 @@ final class Resubmitter {
                         requestId,
                         plan.originalMillis(),
                         plan.writes(),
-                        plan.effects()));
+                        plan.effects(),
+                        senderId,
+                        original.listReplacedIds(),
+                        List.of(),
+                        List.of()));
         var send =
                 new Op.Send(requestId, context.info.service(), candidate.key(), candidate.handler(), plan.input(), 0);
         long position = session.stream.append(new StreamRecord.Step(

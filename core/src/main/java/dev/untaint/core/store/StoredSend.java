@@ -10,6 +10,6 @@ public record StoredSend(RequestInfo sender, int epoch, Op.Send send) {
     public static final Codec<StoredSend> CODEC = Codecs.get(StoredSend.class);
 
     public RequestInfo getChild() {
-        return new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId(), sender.rerun());
+        return sender.createChild(send.childId());
     }
 }

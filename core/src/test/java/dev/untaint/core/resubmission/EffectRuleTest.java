@@ -44,6 +44,9 @@ class EffectRuleTest {
 
     private static @Nullable WithheldKind classifyPayout(int cents, Rerun.PriorEffect... priors) {
         return EffectRule.classify(
-                new Rerun(1, 1, 2, 0, List.of(), List.of(priors)), "bank", "payout", new byte[] {(byte) cents});
+                new Rerun(1, 1, 2, 0, List.of(), List.of(priors), 0, List.of(), List.of(), List.of()),
+                "bank",
+                "payout",
+                new byte[] {(byte) cents});
     }
 }

@@ -45,7 +45,7 @@ public final class RequestRows {
     }
 
     public static RequestInfo getChild(RequestInfo sender, Op.Send send) {
-        return new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId());
+        return sender.createChild(send.childId());
     }
 
     /** Makes {@code row} that of a member of a closure. */
