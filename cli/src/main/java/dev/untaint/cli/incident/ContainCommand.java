@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "contain",
         description = {
-            "Refuses a principal's commands and holds the effects that it has tainted.",
+            "Refuses a principal's commands, and holds its child requests and the effects that it has tainted.",
             "Returns once that is in force. Without --principal it lists the containments."
         })
 public final class ContainCommand implements Callable<Integer> {
@@ -47,8 +47,22 @@ public final class ContainCommand implements Callable<Integer> {
             description = "Its earlier requests taint nothing. Default: all retained history.")
     @Nullable Instant from;
 
-    @Option(names = "--lift", description = "Ends the containment, and releases the held effects.")
+    @Option(names = "--lift", description = "Ends the containment, and releases what it holds.")
     boolean lift;
+
+    @Option(names = "--allow-unknown", description = "Confirms a principal that has sent no command.")
+    boolean allowUnknown;
+
+    @Option(
+            names = "--allow-narrowing",
+            description = "Confirms a later --from for a contained principal, which releases what was tainted earlier.")
+    boolean allowNarrowing;
+
+    @Option(
+            names = "--max-held",
+            paramLabel = "N",
+            description = "Refuses to lift or narrow if more than N effects and child requests may be held.")
+    @Nullable Long maxHeld;
 
     @Option(names = "--timeout-seconds", paramLabel = "N", description = "How long to wait for shards. Default: 30.")
     int timeoutSeconds = 30;
@@ -58,6 +72,9 @@ public final class ContainCommand implements Callable<Integer> {
         if (principal == null ? lift || from != null : lift && from != null) {
             throw new ParameterException(
                     command.commandLine(), "give --principal with at most one of --from and --lift");
+        }
+        if (maxHeld != null && !lift && !allowNarrowing) {
+            throw new ParameterException(command.commandLine(), "--max-held needs --lift or --allow-narrowing");
         }
         try (AdminClient admin = options.createAdminClient()) {
             if (principal == null) {
@@ -78,9 +95,16 @@ public final class ContainCommand implements Callable<Integer> {
             err.println(TerminalText.escape("untaint: " + name + " is not contained"));
             return ExitCode.SOFTWARE;
         }
-        Map<String, String> body = new HashMap<>(Map.of("principal", name));
+        Map<String, Object> body = new HashMap<>(Map.of("principal", name));
         if (from != null) {
             body.put("from", from.toString());
+        }
+        if (maxHeld != null) {
+            body.put("max_held", maxHeld);
+        }
+        if (!lift) {
+            body.put("allow_unknown", allowUnknown);
+            body.put("allow_narrowing", allowNarrowing);
         }
         Instant start = Instant.now();
         admin.post(lift ? PATH + "/lift" : PATH, body);
@@ -117,19 +141,19 @@ public final class ContainCommand implements Callable<Integer> {
                     entry.path("tainted_requests").isNumber()
                             ? "%,d".formatted(entry.path("tainted_requests").asLong())
                             : traced ? "tracing" : "unknown");
-            if (!traced) {
-                out.println(TerminalText.escape("Warning: only the effects of %s itself are held: %s"
-                        .formatted(
-                                entry.path("principal").asString(),
-                                entry.path("problem").asString())));
-            }
         }
         if (table.getRowCount() == 0) {
             out.println("No principal is contained.");
         } else {
             table.print(out);
-            out.printf("Held effects: %,d%n", status.path("held_effects").asLong());
+            String bound = status.path("uncounted").isEmpty() ? "" : "at least ";
+            out.printf(
+                    "Held effects: %s%,d%n", bound, status.path("held_effects").asLong());
+            out.printf(
+                    "Held child requests: %s%,d%n",
+                    bound, status.path("held_children").asLong());
         }
+        status.path("warnings").forEach(warning -> out.println(TerminalText.escape("Warning: " + warning.asString())));
         if (!status.path("in_force").asBoolean()) {
             out.println(TerminalText.escape("Waiting for: "
                     + status.path("waiting_for")

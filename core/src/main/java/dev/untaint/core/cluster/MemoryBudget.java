@@ -2,6 +2,9 @@ package dev.untaint.core.cluster;
 
 /** The heap that all tracers of one log node share, so that concurrent plans cannot exhaust it. Thread-safe. */
 public final class MemoryBudget {
+    /** A part of the refusal of a tracer that the budget could hold if it had no other reservation. */
+    public static final String CONTENTION_TEXT = "other plans, containments and reports use ";
+
     private final long maxBytes;
     private long reservedBytes;
 

@@ -28,6 +28,7 @@ final class CoordinatorLeader {
     private final MetadataState state;
     private final CoordinatorTerm term;
     private final GroupReports groups;
+    private final ContainmentRuns containmentRuns;
     private final RepairScheduler scheduler;
     private final ProgressMonitor monitor;
     private final LayoutControl layoutControl;
@@ -49,9 +50,10 @@ final class CoordinatorLeader {
         term = new CoordinatorTerm(node, state, log, termNumber);
         groups = term.groups;
         layoutControl = new LayoutControl(term);
-        scheduler = new RepairScheduler(term);
+        containmentRuns = new ContainmentRuns(term);
+        scheduler = new RepairScheduler(term, containmentRuns);
         monitor = new ProgressMonitor(term, scheduler, progressByRepair);
-        policy = new PolicyControl(term);
+        policy = new PolicyControl(term, containmentRuns);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
 
@@ -92,7 +94,7 @@ final class CoordinatorLeader {
         return !term.hasPendingProposals()
                 && state.findCurrent() == null
                 && scheduler.getRuns().isEmpty()
-                && policy.streamRuns().findAny().isEmpty()
+                && containmentRuns.streamRuns().findAny().isEmpty()
                 && state.getPolicies().findRunning() == null
                 && state.getLayout().getState().transfer() == null;
     }
@@ -107,6 +109,7 @@ final class CoordinatorLeader {
         }
         layoutControl.reconcile();
         scheduler.reconcile();
+        containmentRuns.reconcile(scheduler::needsRun);
         policy.reconcile();
         monitor.recordProgress(term.number);
         sendDirectives(updateWorkShare());
@@ -134,8 +137,8 @@ final class CoordinatorLeader {
                 ? null
                 : new ControlMessage.Decision(commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done);
         LayoutState layout = state.getLayout().getState();
-        List<RunControl> controls =
-                Stream.concat(scheduler.getRuns().stream(), policy.streamRuns()).toList();
+        List<RunControl> controls = Stream.concat(scheduler.getRuns().stream(), containmentRuns.streamRuns())
+                .toList();
         ControlMessage.PolicyDirective policyDirective = policy.createDirective();
         List<Object> version = List.of(
                 layout.sequence(),

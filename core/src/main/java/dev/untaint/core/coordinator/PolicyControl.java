@@ -1,69 +1,51 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.HoldReport;
 import dev.untaint.core.message.ControlMessage.PolicyReport;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the {@link Policy} for one term of the coordinator: keeps a run tracing each containment's closure, and ends
+ * Drives the {@link Policy} for one term of the coordinator: reports on the containments, and ends
  * a resubmission. Owner thread only. It has at most one command of its own in the log, and nothing in it is durable.
  */
 public final class PolicyControl {
-    /** Every effect in the cluster waits for three rounds. */
-    private static final long REFRESH_MILLIS = 100;
-
-    /** A run keeps history from expiring, so it starts again after this long. */
-    private static final long MAX_RUN_MILLIS = 86_400_000;
-
-    /** An earlier coordinator, whose clock was ahead, may have let a little more history expire. */
-    private static final long MAX_RETENTION_MARGIN_MILLIS = 60_000;
-
+    private static final String LAYOUT_CHANGE_NAME = "a layout change";
     private static final int MAX_WATCHES = 16;
     private static final long WATCH_AFTER_DONE_MILLIS = 86_400_000;
-
-    private record Run(RunControl control, long startMillis) {}
 
     private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
 
-    /** By containment id. */
-    private final Map<Long, Run> runs = new TreeMap<>();
-
+    private final ContainmentRuns containmentRuns;
     private boolean proposing;
 
-    PolicyControl(CoordinatorTerm term) {
+    PolicyControl(CoordinatorTerm term, ContainmentRuns containmentRuns) {
+        this.containmentRuns = containmentRuns;
         this.term = term;
         state = term.state;
         groups = term.groups;
-    }
-
-    Stream<RunControl> streamRuns() {
-        return runs.values().stream().map(Run::control);
     }
 
     /** Returns the time, at most {@code nowMillis}, from which the runs and the resubmission count the retention. */
     long getPinnedMillis(long nowMillis) {
         Resubmission running = state.getPolicies().findRunning();
         Repair repair = running == null ? null : state.findRepair(running.repairId());
-        return runs.values().stream()
-                .mapToLong(Run::startMillis)
-                .reduce(repair == null ? nowMillis : Math.min(nowMillis, repair.createdMillis()), Math::min);
+        return containmentRuns.getPinnedMillis(
+                repair == null ? nowMillis : Math.min(nowMillis, repair.createdMillis()));
     }
 
     void reconcile() {
-        reconcileRuns();
         Resubmission running = state.getPolicies().findRunning();
         if (running != null) {
             ResubmissionStatus status = createStatus(running);
@@ -71,54 +53,6 @@ public final class PolicyControl {
                 proposeCommand(new MetadataCommand.FinishResubmission(running.repairId(), status.progress()));
             }
         }
-    }
-
-    private void reconcileRuns() {
-        List<Containment> traced = getPolicy().containments().stream()
-                .filter(Containment::isTraced)
-                .toList();
-        runs.keySet().retainAll(traced.stream().map(Containment::id).toList());
-        if (traced.isEmpty() || state.getLayout().getState().isHandingOver()) {
-            runs.clear();
-            return;
-        }
-        int epoch = state.getEpoch();
-        long timeMillis = term.getClusterMillis();
-        List<ControlMessage.Leader> leaders = groups.getLeaders();
-        runs.values()
-                .removeIf(run -> !run.control.getSetup().leaders().equals(leaders)
-                        || run.control.getSetup().epoch() != epoch + 1
-                        || timeMillis - run.startMillis > MAX_RUN_MILLIS);
-        Repair last = state.findLastCommitted();
-        if ((last != null && last.isOpen())
-                || !groups.allMatch(report -> report.finish().epoch() == epoch)) {
-            return;
-        }
-        for (Containment containment : traced) {
-            RunControl run = runs.computeIfAbsent(containment.id(), _ -> startRun(containment, timeMillis)).control;
-            if (run.getRefusal().isEmpty()) {
-                run.advance(false, term.node.getMonotonicMillis(), term::createStamp);
-            } else {
-                proposeCommand(new MetadataCommand.RecordUntraced(containment.id(), run.getRefusal()));
-            }
-        }
-    }
-
-    private Run startRun(Containment containment, long timeMillis) {
-        long retentionMillis = term.node.retentionMillis();
-        long retainedFromMillis =
-                timeMillis - retentionMillis + Math.min(retentionMillis / 10, MAX_RETENTION_MARGIN_MILLIS);
-        var selector = new Selector(
-                containment.principal(),
-                Math.max(containment.fromMillis(), retainedFromMillis),
-                Long.MAX_VALUE,
-                null,
-                null);
-        var setup = new ControlMessage.RunSetup(
-                containment.getRunRepairId(), state.getEpoch() + 1, selector, retainedFromMillis, groups.getLeaders());
-        var control = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());
-        control.setRefreshMillis(REFRESH_MILLIS);
-        return new Run(control, timeMillis);
     }
 
     ControlMessage.PolicyDirective createDirective() {
@@ -139,20 +73,30 @@ public final class PolicyControl {
     }
 
     public ContainmentStatus getContainmentStatus() {
-        List<ContainmentStatus.Entry> entries = new ArrayList<>();
-        for (Containment containment : getPolicy().containments()) {
-            Run run = runs.get(containment.id());
-            TraceCounts counts = run == null ? null : run.control.getCompleteCounts();
-            entries.add(new ContainmentStatus.Entry(containment, counts == null ? null : counts.taintedRequests()));
-        }
         List<String> waitingFor = describeWaits(PolicyReport::laggingShards);
+        Set<String> uncounted =
+                new LinkedHashSet<>(describeWaits(report -> report.holds().uncountedShards()));
+        uncounted.addAll(groups.describeSilentGroups());
         if (state.getLayout().getState().isHandingOver()) {
-            waitingFor.add("a layout change"); // No group reports a shard that is between two.
+            // No group reports a shard that is between two.
+            waitingFor.add(LAYOUT_CHANGE_NAME);
+            uncounted.add(LAYOUT_CHANGE_NAME);
         }
+        List<Containment> containments = getPolicy().containments();
+        List<HoldReport> holds = streamReports().map(PolicyReport::holds).toList();
+        long oldestMillis =
+                holds.stream().mapToLong(HoldReport::oldestMemberMillis).reduce(Long.MAX_VALUE, Math::min);
+        long retainedFromMillis = term.node.clusterClock().findMillis().orElse(0) - term.node.retentionMillis();
         return new ContainmentStatus(
-                entries,
+                containments.stream().map(containmentRuns::createEntry).toList(),
                 waitingFor,
-                streamReports().mapToLong(PolicyReport::heldEffects).sum());
+                holds.stream().mapToLong(HoldReport::effectCount).sum(),
+                holds.stream().mapToLong(HoldReport::childCount).sum(),
+                containments.isEmpty() ? List.of() : List.copyOf(uncounted),
+                !containments.isEmpty()
+                        && (!containmentRuns.isComplete()
+                                || !groups.describeSilentGroups().isEmpty()),
+                oldestMillis < retainedFromMillis ? oldestMillis : null);
     }
 
     /** Returns null if the repair has not been resubmitted. */

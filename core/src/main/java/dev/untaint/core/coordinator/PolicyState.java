@@ -84,7 +84,9 @@ public final class PolicyState {
         if (current != null && contain.fromMillis() > current.fromMillis() && contain.refusesNarrowing()) {
             return new Conflict("the principal is contained from an earlier time; a later from needs a confirmation");
         }
-        if (current == null || current.fromMillis() != contain.fromMillis() || !current.isTraced()) {
+        if (current == null
+                || current.fromMillis() != contain.fromMillis()
+                || !current.obsoleteProblem().isEmpty()) {
             containments.put(
                     contain.principal(),
                     new Containment(

@@ -1,5 +1,6 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.FinishReport;
@@ -7,7 +8,7 @@ import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,18 +22,23 @@ import org.jspecify.annotations.Nullable;
 final class RepairScheduler {
     /** Each run holds its closure in the memory of every group's leader. Other plans are traced again on demand. */
     private static final int MAX_PLAN_RUNS = 3;
+    /** While a containment cannot be traced, a plan keeps its run only for this long after it was looked at. */
+    private static final long CONTENDED_PLAN_MILLIS = 30_000;
 
     private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
+    private final ContainmentRuns containmentRuns;
     private final Map<Long, RunControl> runs = new TreeMap<>();
 
-    /** The plans that were last looked at, the most recent last. */
-    private final LinkedHashSet<Long> recentPlanIds = new LinkedHashSet<>();
+    /** When plans were last looked at, by id, the most recent last. */
+    private final LinkedHashMap<Long, Long> planAccessMillis = new LinkedHashMap<>();
 
+    private List<Long> selectedIds = List.of();
     private boolean proposing;
 
-    RepairScheduler(CoordinatorTerm term) {
+    RepairScheduler(CoordinatorTerm term, ContainmentRuns containmentRuns) {
+        this.containmentRuns = containmentRuns;
         this.term = term;
         state = term.state;
         groups = term.groups;
@@ -56,10 +62,15 @@ final class RepairScheduler {
     }
 
     void keepPlanTraced(long repairId) {
-        recentPlanIds.addLast(repairId);
-        if (recentPlanIds.size() > MAX_PLAN_RUNS) {
-            recentPlanIds.removeFirst();
+        planAccessMillis.putLast(repairId, term.node.getMonotonicMillis());
+        if (planAccessMillis.size() > MAX_PLAN_RUNS) {
+            planAccessMillis.pollFirstEntry();
         }
+    }
+
+    /** Returns whether the repair has a run, or is about to get one. */
+    boolean needsRun(long repairId) {
+        return selectedIds.contains(repairId);
     }
 
     void reconcile() {
@@ -92,9 +103,13 @@ final class RepairScheduler {
     }
 
     private void selectRuns(@Nullable Repair current) {
+        if (containmentRuns.hasProblem()) {
+            long nowMillis = term.node.getMonotonicMillis();
+            planAccessMillis.values().removeIf(accessMillis -> nowMillis - accessMillis > CONTENDED_PLAN_MILLIS);
+        }
         List<Repair> selected = new ArrayList<>(state.getRepairs().stream()
                 .filter(repair -> repair.state() instanceof Repair.Unapplied)
-                .filter(repair -> repair.plan() == null || recentPlanIds.contains(repair.id()))
+                .filter(repair -> repair.plan() == null || planAccessMillis.containsKey(repair.id()))
                 .sorted(Comparator.comparing(repair -> repair.plan() != null))
                 .limit(MAX_PLAN_RUNS)
                 .toList());
@@ -103,7 +118,8 @@ final class RepairScheduler {
         }
         List<ControlMessage.Leader> leaders = groups.getLeaders();
         int epoch = state.getEpoch();
-        runs.keySet().retainAll(selected.stream().map(Repair::id).toList());
+        selectedIds = selected.stream().map(Repair::id).toList();
+        runs.keySet().retainAll(selectedIds);
         runs.values()
                 .removeIf(run -> !run.getSetup().leaders().equals(leaders)
                         || run.getSetup().epoch() != epoch + 1
@@ -123,7 +139,8 @@ final class RepairScheduler {
                                     epoch + 1,
                                     repair.selector(),
                                     repair.createdMillis() - term.node.retentionMillis(),
-                                    leaders),
+                                    leaders,
+                                    null),
                             groups,
                             current != null && repair.id() == current.id(),
                             term.node.getMonotonicMillis()));
@@ -132,7 +149,11 @@ final class RepairScheduler {
 
     private void advanceRun(Repair repair, RunControl run, boolean applying) {
         if (!run.getRefusal().isEmpty()) {
-            proposeCommand(new MetadataCommand.Cancel(repair.id(), run.getRefusal()));
+            if (run.getRefusal().contains(MemoryBudget.CONTENTION_TEXT) && containmentRuns.yieldMemory(repair.id())) {
+                runs.remove(repair.id());
+            } else {
+                proposeCommand(new MetadataCommand.Cancel(repair.id(), run.getRefusal()));
+            }
             return;
         }
         if (run.findPreparedAttempt() == null) {

@@ -4,6 +4,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.Closure;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Decides when a group's history expires, and how far back a new run may reach. It lasts for one term. */
 final class HistoryExpiry {
@@ -28,7 +29,8 @@ final class HistoryExpiry {
         return incomplete ? Math.max(retainedFromMillis, expiredBeforeMillis) : 0;
     }
 
-    void reconcile(ControlMessage.GroupDirective directive, Collection<ShardSession> sessions) {
+    void reconcile(
+            ControlMessage.GroupDirective directive, Collection<ShardSession> sessions, Collection<TraceRun> runs) {
         long now = term.node.getMonotonicMillis();
         if (now - checkedMillis < INTERVAL_MILLIS || term.state.getLayout().isPinningHistory()) {
             return;
@@ -39,11 +41,15 @@ final class HistoryExpiry {
         }
         GroupState state = term.state;
         List<Closure> closures = state.getClosures();
-        long offset =
-                Closure.findCleanOffset(closures, state.getHistory().findFirstOffset(directive.expireBeforeMillis()));
+        // The directive's policy may not be saved yet, or may be that of a deposed coordinator.
+        long expireBeforeMillis = Stream.of(
+                        state.getPolicy(), directive.policy().policy())
+                .mapToLong(policy -> ContainmentTraces.select(policy, runs).getPinnedMillis())
+                .reduce(directive.expireBeforeMillis(), Math::min);
+        long offset = Closure.findCleanOffset(closures, state.getHistory().findFirstOffset(expireBeforeMillis));
         if (offset > state.getExpiredOffset()
                 || closures.stream().anyMatch(closure -> state.isObsolete(closure, directive.obsoleteEpoch()))) {
-            long beforeMillis = offset > 0 ? directive.expireBeforeMillis() : 0;
+            long beforeMillis = offset > 0 ? expireBeforeMillis : 0;
             proposedBeforeMillis = Math.max(proposedBeforeMillis, beforeMillis);
             term.propose(new GroupCommand.Expire(offset, beforeMillis, directive.obsoleteEpoch()), () -> {});
         }

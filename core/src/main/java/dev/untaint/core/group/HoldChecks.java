@@ -2,19 +2,20 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Tells shards which of their due effects belong to the closure of a contained principal. A check is answered once each
  * containment's run has completed a round that began after the check arrived, so no tainted effect is cleared because
- * the trace lags, or has restarted. It lasts for one term, and keeps one check per shard.
+ * a trace lags, has restarted or is refused. It lasts for one term, and keeps one check per shard.
  */
 final class HoldChecks {
     /**
@@ -50,21 +51,20 @@ final class HoldChecks {
 
     void reconcile() {
         Policy policy = term.state.getPolicy();
-        List<Long> repairIds = policy.containments().stream()
-                .filter(Containment::isTraced)
-                .map(Containment::getRunRepairId)
-                .toList();
-        List<TraceRun> tracing = runs.stream()
-                .filter(run -> repairIds.contains(run.getRepairId()))
-                .toList();
+        ContainmentTraces traces = ContainmentTraces.select(policy, runs);
+        List<TraceRun> tracing = traces.runs();
         membersByRun
                 .keySet()
                 .retainAll(tracing.stream().map(run -> run.getDirective().id()).toList());
         tracing.forEach(this::collectMembers);
         checks.values().removeIf(check -> check.message.policyVersion() != policy.version());
-        if (tracing.size() == repairIds.size()) {
+        if (traces.hasAllRuns()) {
             checks.entrySet().removeIf(entry -> answerIfTraced(entry.getKey(), entry.getValue(), tracing));
         }
+    }
+
+    long getOldestMemberMillis() {
+        return ContainmentTraces.select(term.state.getPolicy(), runs).getOldestMemberMillis();
     }
 
     private void collectMembers(TraceRun run) {
@@ -82,9 +82,13 @@ final class HoldChecks {
                     >= check.requiredRounds.computeIfAbsent(run.getDirective().id(), _ -> round + ROUNDS_TO_WAIT);
         }
         if (traced) {
-            long[] taintedIds = Arrays.stream(check.message.requestIds())
-                    .filter(id -> membersByRun.values().stream().anyMatch(members -> members.ids.contains(id)))
-                    .toArray();
+            LongStream memberIds = Arrays.stream(check.message.requestIds())
+                    .filter(id -> membersByRun.values().stream().anyMatch(members -> members.ids.contains(id)));
+            LongStream expiredIds = Arrays.stream(check.message.ownRequestIds())
+                    .filter(id -> tracing.stream()
+                            .anyMatch(run ->
+                                    Objects.requireNonNull(run.findScope()).mayMiss(id)));
+            long[] taintedIds = LongStream.concat(memberIds, expiredIds).toArray();
             term.node.send(shardId, new StreamMessage.HoldVerdict(check.message.checkId(), taintedIds));
         }
         return traced;

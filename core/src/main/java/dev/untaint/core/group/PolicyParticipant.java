@@ -66,18 +66,34 @@ final class PolicyParticipant {
         activity.reconcile(directive.watches());
     }
 
+    private ControlMessage.HoldReport createHoldReport() {
+        long effectCount = 0;
+        long childCount = 0;
+        List<String> uncounted = new ArrayList<>();
+        Policy policy = term.state.getPolicy();
+        for (ShardSession session : policy.containments().isEmpty() ? List.<ShardSession>of() : sessions) {
+            StreamMessage.PolicyStatus status = session.getPolicyStatus();
+            StreamMessage.HeldCounts held = status.held();
+            if (held != null && status.version() == policy.version() && !session.isDown()) {
+                effectCount += held.effectCount();
+                childCount += held.childCount();
+            } else if (session.getStream().getState().endPosition() > 0) {
+                uncounted.add(session.describe());
+            }
+        }
+        return new ControlMessage.HoldReport(effectCount, childCount, uncounted, holdChecks.getOldestMemberMillis());
+    }
+
     ControlMessage.PolicyReport createReport() {
         Policy policy = term.state.getPolicy();
         Policy.ResubmissionOrder order = policy.resubmission();
         ResubmissionProgress total = ResubmissionProgress.createEmpty(order == null ? 0 : order.epoch());
         List<String> lagging = new ArrayList<>();
         List<String> resubmitting = new ArrayList<>();
-        long heldEffects = 0;
         long worklistEffects = 0;
         for (ShardSession session : sessions) {
             StreamMessage.PolicyStatus status = session.getPolicyStatus();
             StreamSession stream = session.getStream();
-            heldEffects += status.heldEffects();
             worklistEffects += status.worklistEffects();
             if (status.version() < policy.version()
                     && (policy.containments().isEmpty() ? stream.mayHoldLease() : !stream.isOffline())) {
@@ -95,7 +111,7 @@ final class PolicyParticipant {
         return new ControlMessage.PolicyReport(
                 policy.version(),
                 lagging,
-                heldEffects,
+                createHoldReport(),
                 worklistEffects,
                 total,
                 resubmitting,

@@ -93,10 +93,10 @@ final class RepairParticipant {
             } else if (setup != null
                     && setup.leaders().get(term.node.getGroup()).term() == term.number
                     && setup.epoch() == term.state.getEpoch() + 1) {
-                runs.put(
-                        runDirective.id(),
-                        new TraceRun(
-                                term, runDirective, setup, expiry.getCoveredFromMillis(setup.retainedFromMillis())));
+                // A containment traces whatever history is left, and then keeps it from expiring.
+                long coveredFromMillis =
+                        setup.scope() != null ? 0 : expiry.getCoveredFromMillis(setup.retainedFromMillis());
+                runs.put(runDirective.id(), new TraceRun(term, runDirective, setup, coveredFromMillis));
             }
         }
         return true;
@@ -142,7 +142,7 @@ final class RepairParticipant {
                     fixed != null,
                     fixed == null && staging != null ? staging.selectShare(getWorkShare()) : WorkShare.FULL);
         }
-        expiry.reconcile(directive, sessions);
+        expiry.reconcile(directive, sessions, runs.values());
     }
 
     /** Proposes the next step of the two-phase commit, one at a time. */

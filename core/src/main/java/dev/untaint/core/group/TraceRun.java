@@ -6,13 +6,16 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.RunDirective;
 import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunSetup;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.trace.TraceJob;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This group's part of one run, round by round. It lasts until the coordinator drops the run or the term ends.
@@ -39,6 +42,7 @@ final class TraceRun {
     private final MemberExchange exchange;
     private final List<MemberBatch> members = new ArrayList<>();
     private RunDirective directive;
+    private long oldestMemberMillis = Long.MAX_VALUE;
     private long startedRound;
     private long roundStartMillis;
     private int stagingRoundCount;
@@ -59,9 +63,13 @@ final class TraceRun {
                 coveredFromMillis,
                 setup.retainedFromMillis(),
                 term.node.maxClosureSize(),
-                false);
+                false,
+                setup.scope());
         driver = new TracerDriver(term, job, output -> {
             members.addAll(output.added());
+            for (MemberBatch batch : output.added()) {
+                oldestMemberMillis = Math.min(oldestMemberMillis, Ids.getTimeMillis(batch.ids()[0]));
+            }
             exchange.addFound(output.found());
         });
     }
@@ -76,6 +84,15 @@ final class TraceRun {
 
     long getRepairId() {
         return setup.repairId();
+    }
+
+    @Nullable ContainmentScope findScope() {
+        return setup.scope();
+    }
+
+    /** Returns {@link Long#MAX_VALUE} without members. */
+    long getOldestMemberMillis() {
+        return oldestMemberMillis;
     }
 
     TracerDriver getDriver() {

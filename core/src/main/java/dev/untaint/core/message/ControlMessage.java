@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
@@ -62,8 +63,15 @@ public sealed interface ControlMessage extends Message {
      *
      * @param epoch the epoch that the repair will have
      * @param retainedFromMillis history from this time on does not expire during the repair
+     * @param scope present for a run of containments, whose {@code repairId} is negative
      */
-    record RunSetup(long repairId, int epoch, Selector selector, long retainedFromMillis, List<Leader> leaders) {}
+    record RunSetup(
+            long repairId,
+            int epoch,
+            Selector selector,
+            long retainedFromMillis,
+            List<Leader> leaders,
+            @Nullable ContainmentScope scope) {}
 
     record Leader(int nodeId, long term) {}
 
@@ -170,11 +178,19 @@ public sealed interface ControlMessage extends Message {
     record PolicyReport(
             long version,
             List<String> laggingShards,
-            long heldEffects,
+            HoldReport holds,
             long worklistEffects,
             ResubmissionProgress resubmission,
             List<String> resubmittingShards,
             List<Long> activeRepairIds) {}
+
+    /**
+     * What the containments hold in a group's shards.
+     *
+     * @param uncountedShards those that are missing from the counts
+     * @param oldestMemberMillis the time of the oldest tainted request, or {@link Long#MAX_VALUE}
+     */
+    record HoldReport(long effectCount, long childCount, List<String> uncountedShards, long oldestMemberMillis) {}
 
     /** A message between groups that plan a resubmission. */
     sealed interface FootprintMessage extends ControlMessage {}

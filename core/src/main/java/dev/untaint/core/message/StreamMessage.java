@@ -198,18 +198,22 @@ public sealed interface StreamMessage extends Message {
     @Tag(22)
     record StreamPending(long term, boolean canPrefetch) implements FromGroup {}
 
+    /** The effects and child requests that containments hold in a shard's outbox. */
+    record HeldCounts(long effectCount, long childCount) {}
+
     /**
      * How far a shard follows the policy.
      *
+     * @param held absent while the shard cannot count
      * @param worklistEffects the withheld effects that need a sign-off, counted since the shard opened its stream
      * @param resubmission durable, and present once the shard has made progress with the running one
      */
     record PolicyStatus(
             long version,
-            long heldEffects,
+            @Nullable HeldCounts held,
             long worklistEffects,
             @Nullable ResubmissionProgress resubmission) {
-        public static final PolicyStatus EMPTY = new PolicyStatus(0, 0, 0, null);
+        public static final PolicyStatus EMPTY = new PolicyStatus(0, null, 0, null);
     }
 
     /** A question that only a {@link Policy} causes. It is repeated until it is answered. */
@@ -217,9 +221,14 @@ public sealed interface StreamMessage extends Message {
 
     sealed interface PolicyReply extends FromGroup {}
 
-    /** Asks which of the requests, whose emitting steps are durable, a contained principal has tainted. */
+    /**
+     * Asks which of the requests, whose emitting or sending steps are durable, a contained principal has tainted.
+     *
+     * @param ownRequestIds those of {@code requestIds} that have a contained principal
+     */
     @Tag(24)
-    record HoldCheck(long checkId, long policyVersion, long[] requestIds) implements PolicyRequest {}
+    record HoldCheck(long checkId, long policyVersion, long[] requestIds, long[] ownRequestIds)
+            implements PolicyRequest {}
 
     @Tag(25)
     record HoldVerdict(long checkId, long[] taintedRequestIds) implements PolicyReply {}

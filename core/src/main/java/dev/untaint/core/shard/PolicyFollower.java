@@ -17,12 +17,16 @@ final class PolicyFollower {
     final CalleeProbes probes;
 
     private final Session session;
+    private final ShardContext context;
     private long worklistEffectCount;
+    private int verdictEpoch;
+    private boolean heldCountKnown;
     private Policy policy = Policy.EMPTY;
     private StreamMessage.@Nullable PolicyStatus reportedStatus;
 
     PolicyFollower(Session session, ShardContext context) {
         this.session = session;
+        this.context = context;
         effectHolds = new EffectHolds(session, context);
         resubmitter = new Resubmitter(session, context);
         writeGuards = new WriteGuards(session, context);
@@ -41,8 +45,19 @@ final class PolicyFollower {
     void onPolicy(Policy next) {
         if (next.version() > policy.version()) {
             policy = next;
-            effectHolds.releaseAll();
+            discardVerdicts();
         }
+    }
+
+    private void discardVerdicts() {
+        verdictEpoch = session.repair.getEpoch();
+        effectHolds.releaseAll();
+        session.effects.startAttempts();
+        heldCountKnown = isCheckingEffects(context.getMonotonicMillis());
+    }
+
+    private boolean isCheckingEffects(long nowMillis) {
+        return session.isDispatching(nowMillis) && !session.repair.isHoldingCommands();
     }
 
     /** Appends {@code record} together with its step, and returns its position. */
@@ -66,7 +81,13 @@ final class PolicyFollower {
         writeGuards.onTick(nowMillis);
         probes.onTick();
         if (policy.version() > 0) {
-            effectHolds.onTick(nowMillis);
+            if (verdictEpoch != session.repair.getEpoch()) {
+                discardVerdicts(); // The repair may have excluded a request, or undone what tainted one.
+            }
+            if (isCheckingEffects(nowMillis)) {
+                heldCountKnown = true;
+                effectHolds.onTick(nowMillis);
+            }
             resubmitter.onTick(nowMillis);
             if (!createStatus().equals(reportedStatus)) {
                 session.repair.scheduleStatus();
@@ -82,6 +103,9 @@ final class PolicyFollower {
 
     private StreamMessage.PolicyStatus createStatus() {
         return new StreamMessage.PolicyStatus(
-                policy.version(), effectHolds.getHeldCount(), worklistEffectCount, resubmitter.findDurableProgress());
+                policy.version(),
+                heldCountKnown ? new StreamMessage.HeldCounts(effectHolds.getHeldCount(), 0) : null,
+                worklistEffectCount,
+                resubmitter.findDurableProgress());
     }
 }

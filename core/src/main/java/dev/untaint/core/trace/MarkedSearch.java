@@ -11,8 +11,7 @@ import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Finds the requests that match the selector, through the index of its most selective component. A child request that
@@ -25,7 +24,9 @@ final class MarkedSearch {
     private final HistoryReader reader;
     private final Index index;
     private final long[] terms;
-    private final byte @Nullable [] principal;
+    /** Empty if a request of any principal may match. */
+    private final byte[][] principals;
+
     private final Candidates marked = new Candidates();
     private final LongArrayList offsets = new LongArrayList();
     private int termIndex;
@@ -35,7 +36,10 @@ final class MarkedSearch {
         this.context = context;
         this.reader = context.history.createReader();
         Selector selector = context.job.selector();
-        principal = selector.principal() == null ? null : selector.principal().getBytes(StandardCharsets.UTF_8);
+        List<String> names = context.job.listPrincipals();
+        principals = names.stream()
+                .map(name -> name.getBytes(StandardCharsets.UTF_8))
+                .toArray(byte[][]::new);
         if (selector.requestIds() != null) {
             index = Index.REQUEST;
             terms = Arrays.stream(selector.requestIds()).map(Terms::ofRequest).toArray();
@@ -44,7 +48,7 @@ final class MarkedSearch {
             terms = selector.traceIds().stream().mapToLong(Terms::ofTrace).toArray();
         } else {
             index = Index.PRINCIPAL;
-            terms = new long[] {Terms.ofPrincipal(Objects.requireNonNull(selector.principal(), "selector.principal"))};
+            terms = names.stream().mapToLong(Terms::ofPrincipal).toArray();
         }
         termIndex = context.job.frozen() ? terms.length : 0;
     }
@@ -81,11 +85,11 @@ final class MarkedSearch {
     /** Notes the step's request and its children, if they match. It may move the step's cursor. */
     void checkStep(RecordView step, long offset) {
         // Children have their sender's principal.
-        if (context.job.frozen() || (principal != null && !step.getPrincipal().contentEquals(principal))) {
+        if (context.job.frozen() || !hasSelectedPrincipal(step)) {
             return;
         }
         RequestInfo request = step.decodeRequest();
-        if (context.job.selector().matches(request)) {
+        if (context.job.marks(request)) {
             mark(request.id(), offset);
         }
         for (OpCursor op = step.rewindOps(); op.next(); ) {
@@ -98,6 +102,15 @@ final class MarkedSearch {
     /** Adds the requests that {@link #checkStep} has noted to the closure. */
     void addMembers() {
         context.members.addFound(marked);
+    }
+
+    private boolean hasSelectedPrincipal(RecordView step) {
+        for (byte[] principal : principals) {
+            if (step.getPrincipal().contentEquals(principal)) {
+                return true;
+            }
+        }
+        return principals.length == 0;
     }
 
     private void mark(long requestId, long offset) {

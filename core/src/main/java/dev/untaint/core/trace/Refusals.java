@@ -1,5 +1,6 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
 import java.time.Instant;
@@ -52,7 +53,7 @@ final class Refusals {
     static String describeRemedy(long allocatedBytes, long otherBytes, long maxBytes) {
         return allocatedBytes > maxBytes
                 ? "; give the log nodes more heap, or narrow the selector"
-                : "; other plans, containments and reports use "
+                : "; " + MemoryBudget.CONTENTION_TEXT
                         + Math.ceilDiv(otherBytes, 1 << MEBIBYTE_SHIFT)
                         + " MiB of it, so try again when they have ended, or give the log nodes more heap";
     }

@@ -6,10 +6,12 @@ import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.ContainmentStatusJson;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.SelectorJson;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,29 +21,27 @@ final class ContainmentEndpoints {
     private static final int MAX_PRINCIPAL_LENGTH = 4_096;
 
     private record ContainRequest(
-            @Nullable String principal, @Nullable String from) {}
-
-    private record LiftRequest(@Nullable String principal) {}
-
-    private record EntryJson(
-            String principal,
+            @Nullable String principal,
             @Nullable String from,
-            String createdAt,
-            @Nullable Long taintedRequests,
-            @Nullable String problem) {}
+            @Nullable Boolean allowUnknown,
+            @Nullable Boolean allowNarrowing,
+            @Nullable Long maxHeld) {}
 
-    private record StatusJson(
-            boolean inForce, List<String> waitingFor, long heldEffects, List<EntryJson> containments) {}
+    private record LiftRequest(
+            @Nullable String principal, @Nullable Long maxHeld) {}
 
     private final LocalReplicas local;
     private final Routing routing;
+    private final KnownPrincipals principals;
 
     ContainmentEndpoints(AdminServices services) {
         local = services.local();
         routing = services.routing();
+        principals = new KnownPrincipals(services);
     }
 
     void register(RoutesConfig routes) {
+        principals.register(routes);
         routes.get(PATH, routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::respondWithStatus));
         routes.post(PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::containPrincipal));
         routes.post(PATH + "/lift", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::liftContainment));
@@ -61,7 +61,7 @@ final class ContainmentEndpoints {
                         : "the principal is still active and not contained: it has sent " + commands);
     }
 
-    private void containPrincipal(Context context) {
+    private void containPrincipal(Context context) throws InterruptedException {
         local.requireTracking();
         ContainRequest request = Json.readBody(context, ContainRequest.class);
         String principal = requirePrincipal(request.principal);
@@ -71,19 +71,73 @@ final class ContainmentEndpoints {
         if (fromMillis > nowMillis) {
             throw ApiException.createInvalid("from " + from + " is in the future");
         }
+        boolean allowsNarrowing = Boolean.TRUE.equals(request.allowNarrowing);
+        ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
+        Containment current = status.findContainment(principal);
+        boolean narrows = current != null && fromMillis > current.fromMillis();
+        if (current == null && !Boolean.TRUE.equals(request.allowUnknown)) {
+            principals.findProblem(principal).ifPresent(problem -> {
+                throw createUnconfirmedError("unknown", problem);
+            });
+        } else if (narrows && !allowsNarrowing) {
+            throw createUnconfirmedError(
+                    "narrowing",
+                    "the principal is already contained from an earlier time, and " + describeHeld(status)
+                            + "; those that only its requests before " + Json.formatTime(fromMillis)
+                            + " have tainted would be executed");
+        } else if (narrows) {
+            checkMaxHeld(status, request.maxHeld);
+        }
         local.submit(
                 context,
                 "containment.create",
                 "principal " + principal,
-                from == null ? "" : "from " + Json.formatTime(fromMillis),
-                new MetadataCommand.Contain(principal, fromMillis, nowMillis, true));
+                from == null ? "" : (narrows ? "narrowed to " : "") + "from " + Json.formatTime(fromMillis),
+                new MetadataCommand.Contain(principal, fromMillis, nowMillis, !allowsNarrowing));
         respondWithStatus(context);
     }
 
     private void liftContainment(Context context) {
-        String principal = requirePrincipal(Json.readBody(context, LiftRequest.class).principal);
-        local.submit(context, "containment.lift", "principal " + principal, "", new MetadataCommand.Lift(principal));
+        LiftRequest request = Json.readBody(context, LiftRequest.class);
+        String principal = requirePrincipal(request.principal);
+        ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
+        if (status.findContainment(principal) != null) {
+            checkMaxHeld(status, request.maxHeld);
+        }
+        local.submit(
+                context,
+                "containment.lift",
+                "principal " + principal,
+                describeHeld(status),
+                new MetadataCommand.Lift(principal));
         respondWithStatus(context);
+    }
+
+    /** Throws 409 if more may be held than the {@code maxHeld} effects and child requests that a person confirmed. */
+    private static void checkMaxHeld(ContainmentStatus status, @Nullable Long maxHeld) {
+        if (maxHeld == null) {
+            return;
+        }
+        if (maxHeld < 0) {
+            throw ApiException.createInvalid("max_held must not be negative, but is " + maxHeld);
+        }
+        if (status.heldEffects() + status.heldChildren() > maxHeld
+                || !status.uncounted().isEmpty()) {
+            throw ApiException.createConflict(
+                    "nothing was released: at most " + maxHeld + " were confirmed, but " + describeHeld(status));
+        }
+    }
+
+    private static String describeHeld(ContainmentStatus status) {
+        return status.heldEffects() + " effects and " + status.heldChildren() + " child requests are held"
+                + (status.uncounted().isEmpty() ? "" : ", not counting " + String.join(", ", status.uncounted()));
+    }
+
+    private static ApiException createUnconfirmedError(String kind, String reason) {
+        return new ApiException(
+                HttpStatus.CONFLICT,
+                "unconfirmed_" + kind,
+                reason + "; nothing was changed. To confirm, set allow_" + kind + " (--allow-" + kind + ")");
     }
 
     /** The empty principal is that of every anonymous request, and more likely an unset variable than meant. */
@@ -96,25 +150,6 @@ final class ContainmentEndpoints {
     }
 
     private void respondWithStatus(Context context) {
-        ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
-        Json.respond(
-                context,
-                new StatusJson(
-                        status.waitingFor().isEmpty(),
-                        status.waitingFor(),
-                        status.heldEffects(),
-                        status.entries().stream()
-                                .map(ContainmentEndpoints::convertEntry)
-                                .toList()));
-    }
-
-    private static EntryJson convertEntry(ContainmentStatus.Entry entry) {
-        Containment containment = entry.containment();
-        return new EntryJson(
-                containment.principal(),
-                containment.fromMillis() == 0 ? null : Json.formatTime(containment.fromMillis()),
-                Json.formatTime(containment.createdMillis()),
-                entry.taintedRequests(),
-                containment.isTraced() ? null : containment.problem());
+        Json.respond(context, ContainmentStatusJson.of(local.readPolicy(PolicyControl::getContainmentStatus)));
     }
 }

@@ -30,6 +30,7 @@ import java.util.function.Function;
 /** The nodes, logs and network of one simulation. The constructor starts every node. */
 public final class Cluster {
     private static final long MAX_CLOSURE_SIZE = 1_000_000;
+    private static final long TRACER_BUDGET_BYTES = 1L << 40;
 
     private final EventQueue events;
     private final ClusterOptions options;
@@ -118,7 +119,7 @@ public final class Cluster {
                 clock,
                 options.retentionMillis(),
                 MAX_CLOSURE_SIZE,
-                new MemoryBudget(Long.MAX_VALUE));
+                new MemoryBudget(TRACER_BUDGET_BYTES));
     }
 
     ServiceCode createServiceCode(SimulatedProcess process) {

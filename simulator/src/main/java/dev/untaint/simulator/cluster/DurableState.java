@@ -190,6 +190,14 @@ public final class DurableState {
         return groups.stream().flatMap(group -> group.getStreams().stream()).toList();
     }
 
+    /** Returns the time from which no log group has expired a record. */
+    public long getExpiredBeforeMillis() {
+        return groups.stream()
+                .mapToLong(group -> group.createSnapshot().expiredBeforeMillis())
+                .max()
+                .orElse(0);
+    }
+
     public History getHistory(int group) {
         return groups.get(group).getHistory();
     }

@@ -1,6 +1,7 @@
 package dev.untaint.simulator.cluster;
 
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.group.LogGroup;
@@ -64,6 +65,13 @@ public final class LogNode implements Node {
     /** The node must belong to the metadata group. */
     public Coordinator getCoordinator() {
         return Objects.requireNonNull(instance.metadata()).getStateMachine();
+    }
+
+    /** Reserves the tracers' memory budget except for {@code freeBytes}, as a large report does. */
+    public MemoryBudget.Reservation reserveTracerMemory(long freeBytes) {
+        MemoryBudget.Reservation reservation = instance.context().tracerBudget().createReservation();
+        reservation.resize(reservation.getMaxBytes() - freeBytes);
+        return reservation;
     }
 
     public OptionalLong findAgreedTimeMillis() {

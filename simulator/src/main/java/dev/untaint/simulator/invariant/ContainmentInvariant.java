@@ -1,16 +1,32 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Containment;
+import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ClientRequest;
-import dev.untaint.simulator.workload.EffectSink;
-import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.Responder.ContainedPeriod;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** While a containment is reported to be in force, its principal starts no command and executes no new effect. */
+/**
+ * While a containment is reported to be in force, its principal starts no command and no child request, and no effect
+ * is attempted that the principal has tainted, alone or together with the other contained principals.
+ */
 final class ContainmentInvariant implements Invariant {
+    /** A shard's time is ahead of the metadata nodes' by less than this. */
+    private static final long MAX_CLOCK_LEAD_MILLIS = 1_000;
+
     @Override
     public String getPromise() {
         return "containment";
@@ -18,35 +34,129 @@ final class ContainmentInvariant implements Invariant {
 
     @Override
     public void check(RunRecord run, Consumer<String> report) {
-        for (Responder.ContainedPeriod period : run.responder().getPeriods()) {
-            for (ClientRequest request : run.acknowledgedRequests()) {
-                if (!request.getProgram().isQuery()
-                        && request.getPrincipal().equals(period.principal())
-                        && request.getStartTimestamp() > period.startTimestamp()
-                        && request.getEndTimestamp() < period.endTimestamp()) {
-                    report.accept(request + " succeeded during " + period);
-                }
+        List<ContainedPeriod> periods = run.responder().getPeriods();
+        for (ContainedPeriod period : periods) {
+            checkCommands(run, period, report);
+            checkHolds(run, List.of(period), period, report);
+            List<ContainedPeriod> concurrent = periods.stream()
+                    .filter(other -> other.startTimestamp() <= period.startTimestamp()
+                            && period.startTimestamp() < other.endTimestamp())
+                    .toList();
+            if (concurrent.size() > 1) {
+                checkHolds(run, concurrent, period, report);
             }
-            checkEffects(run, period, report);
         }
     }
 
-    private static void checkEffects(RunRecord run, Responder.ContainedPeriod period, Consumer<String> report) {
-        Set<Long> heldIds = new HashSet<>();
+    private static void checkCommands(RunRecord run, ContainedPeriod period, Consumer<String> report) {
+        for (ClientRequest request : run.acknowledgedRequests()) {
+            if (!request.getProgram().isQuery()
+                    && request.getPrincipal().equals(period.containment().principal())
+                    && request.getStartTimestamp() > period.startTimestamp()
+                    && request.getEndTimestamp() < period.endTimestamp()) {
+                report.accept(request + " succeeded during " + period);
+            }
+        }
+    }
+
+    /** Checks the interval that all {@code periods} share, of which {@code last} started last. */
+    private static void checkHolds(
+            RunRecord run, List<ContainedPeriod> periods, ContainedPeriod last, Consumer<String> report) {
+        long endTimestamp =
+                periods.stream().mapToLong(ContainedPeriod::endTimestamp).min().orElseThrow();
+        Map<Long, Long> attemptTimestamps = new HashMap<>();
+        run.deliveries().stream()
+                .filter(delivery -> !delivery.isCompensation() && delivery.timestamp() < endTimestamp)
+                .forEach(delivery -> attemptTimestamps.putIfAbsent(delivery.effectId(), delivery.timestamp()));
+        var taint = new Taint(run, periods, endTimestamp, new HashMap<>());
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            if (durable.timestamp() > period.startTimestamp()
-                    && step.request().principal().equals(period.principal())) {
-                for (Op op : step.ops()) {
-                    if (op instanceof Op.Emit emit) {
-                        heldIds.add(emit.effectId());
-                    }
+            long requestId = step.request().id();
+            for (Op op : step.ops()) {
+                if (op instanceof Op.Emit emit
+                        && attemptTimestamps.get(emit.effectId()) instanceof Long attemptTimestamp
+                        && startsDuring(
+                                last, durable.timestamp(), Ids.getTimeMillis(emit.effectId()) + emit.delayMillis())
+                        && taint.isCertain(requestId, durable.timestamp(), attemptTimestamp)) {
+                    String kind = hasPrincipal(periods, step.request()) ? "own" : "tainted";
+                    report.accept("the " + kind + " effect " + emit.effectId() + " of " + step.request()
+                            + " was attempted during " + periods);
                 }
             }
         });
-        for (EffectSink.Delivery delivery : run.deliveries()) {
-            if (heldIds.contains(delivery.effectId()) && delivery.timestamp() < period.endTimestamp()) {
-                report.accept(delivery + " started during " + period);
+    }
+
+    /** Returns whether work that was recorded at {@code timestamp}, and runs at {@code timeMillis}, follows the start. */
+    private static boolean startsDuring(ContainedPeriod period, long timestamp, long timeMillis) {
+        return timestamp > period.startTimestamp() || timeMillis - MAX_CLOCK_LEAD_MILLIS > period.startMillis();
+    }
+
+    private static boolean hasPrincipal(List<ContainedPeriod> periods, RequestInfo request) {
+        return periods.stream()
+                .anyMatch(period -> period.containment().principal().equals(request.principal()));
+    }
+
+    /** The joint closure of the principals of {@code periods}, in the records before {@code endTimestamp}. */
+    private record Taint(
+            RunRecord run, List<ContainedPeriod> periods, long endTimestamp, Map<Integer, TaintBounds> boundsByEpoch) {
+        /** Returns whether every trace between the two timestamps must have found the request. */
+        boolean isCertain(long requestId, long fromTimestamp, long toTimestamp) {
+            return IntStream.rangeClosed(getEpoch(fromTimestamp), getEpoch(toTimestamp))
+                    .allMatch(epoch -> boundsByEpoch
+                            .computeIfAbsent(epoch, this::computeBounds)
+                            .isCertainMember(requestId, fromTimestamp));
+        }
+
+        private int getEpoch(long timestamp) {
+            int epoch = 0;
+            while (run.getDurableState().getCommitTimestamp(epoch + 1) < timestamp) {
+                epoch++;
             }
+            return epoch;
+        }
+
+        private TaintBounds computeBounds(int epoch) {
+            List<DurableRecord> steps = run.getDurableState().getRecords().stream()
+                    .filter(durable -> durable.timestamp() < endTimestamp
+                            && durable.record() instanceof StreamRecord.Step step
+                            && run.model().getRemovalEpoch(step.request().id()) > epoch)
+                    .toList();
+            Set<Long> honestIds = findHonestIds(epoch);
+            // The joint run also has the containments that are not reported to be in force yet.
+            List<ContainedPeriod> traced = periods.size() > 1 ? run.responder().getPeriods() : periods;
+            return new TaintBounds(
+                    steps,
+                    request -> hasPrincipal(traced, request),
+                    request -> !honestIds.contains(request.id())
+                            && periods.stream().anyMatch(period -> isInRange(period, request)));
+        }
+
+        /** Returns what the repairs up to {@code epoch} have excluded, with its descendants and resubmissions. */
+        private Set<Long> findHonestIds(int epoch) {
+            Set<Long> ids = new HashSet<>();
+            for (Closure closure : run.model().getClosures()) {
+                if (closure.epoch() <= epoch && closure.selector().excludedIds() instanceof long[] excludedIds) {
+                    Arrays.stream(excludedIds).forEach(ids::add);
+                }
+            }
+            run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
+                if (ids.contains(step.request().parentId()) || ids.contains(getOriginalId(step.request()))) {
+                    ids.add(step.request().id());
+                }
+            });
+            return ids;
+        }
+
+        private boolean isInRange(ContainedPeriod period, RequestInfo request) {
+            Containment containment = period.containment();
+            long oldestMillis =
+                    containment.createdMillis() - run.cluster().getOptions().retentionMillis();
+            return containment.principal().equals(request.principal())
+                    && Ids.getTimeMillis(getOriginalId(request)) >= containment.fromMillis()
+                    && Ids.getTimeMillis(request.id()) >= Math.max(oldestMillis, period.retainedFromMillis());
+        }
+
+        private static long getOriginalId(RequestInfo request) {
+            return request.rerun() instanceof Rerun rerun ? rerun.originalId() : request.id();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
@@ -70,6 +71,7 @@ public final class ExactlyOnceInvariant implements Invariant {
         for (Repair repair : repairs) {
             if (repair.state() instanceof Repair.Cancelled(String reason)
                     && !reason.equals(Administrator.CANCEL_REASON)
+                    && !reason.contains(MemoryBudget.CONTENTION_TEXT)
                     && !run.cluster().getOptions().hasShortRetention()) {
                 report.accept("repair " + repair.id() + " was refused although nothing has expired: " + reason);
             }

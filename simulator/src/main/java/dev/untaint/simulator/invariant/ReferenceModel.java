@@ -105,17 +105,19 @@ public final class ReferenceModel {
             return;
         }
         for (Op op : step.ops()) {
-            switch (op) {
-                case Op.Put put -> putValue(fields, put.field(), put.after());
-                case Op.Add add ->
-                    putValue(fields, add.field(), getValue(fields, add.field()).add(add.delta()));
-                case Op.Apply apply -> {
-                    ServiceOperation operation = ServiceOperation.valueOf(apply.operation());
-                    putValue(fields, apply.field(), operation.apply(getValue(fields, apply.field()), apply.argument()));
-                }
-                default -> {}
+            if (op instanceof Op.Write change) {
+                putValue(fields, change.field(), applyWrite(change, getValue(fields, change.field())));
             }
         }
+    }
+
+    /** Returns null for an add that does not apply to {@code value}. */
+    static @Nullable Value applyWrite(Op.Write write, Value value) {
+        return switch (write) {
+            case Op.Put put -> put.after();
+            case Op.Add add -> value.add(add.delta());
+            case Op.Apply apply -> ServiceOperation.valueOf(apply.operation()).apply(value, apply.argument());
+        };
     }
 
     private static boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {

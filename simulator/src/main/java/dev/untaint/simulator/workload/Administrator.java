@@ -72,7 +72,12 @@ public final class Administrator {
     }
 
     void submit(MetadataCommand command, Consumer<CommandResult> onResult) {
-        new Submission(_ -> command, onResult).run();
+        submit(_ -> command, onResult);
+    }
+
+    /** {@code createCommand} gets the cluster time of the node that receives the command. */
+    void submit(LongFunction<MetadataCommand> createCommand, Consumer<CommandResult> onResult) {
+        new Submission(createCommand, onResult).run();
     }
 
     /** Submits a command whose refusal is acceptable. */

@@ -52,7 +52,9 @@ public final class RandomWorkload {
         }
         for (String forger : FORGERS) {
             if (events.drawBoolean(0.15)) {
-                events.schedule(events.getRandom().nextLong(durationMicros), () -> containTemporarily(forger));
+                events.schedule(
+                        events.getRandom().nextLong(durationMicros),
+                        new ContainmentWorkload(cluster, responder, forger)::start);
             }
         }
         for (int repair = events.getRandom().nextInt(MAX_REPAIRS); repair >= 0; repair--) {
@@ -119,12 +121,6 @@ public final class RandomWorkload {
         });
     }
 
-    private void containTemporarily(String principal) {
-        responder.containPrincipal(
-                principal,
-                () -> events.schedule(events.drawMicros(500, 10_000), () -> responder.liftContainment(principal)));
-    }
-
     private void submitLater(MetadataCommand command) {
         administrator.submitAfter(events.drawMicros(1, 3_000), command);
     }
@@ -150,7 +146,13 @@ public final class RandomWorkload {
                 .sorted()
                 .toArray();
         if (ids.length > 0 && events.drawBoolean(0.5)) {
-            return nowMillis -> new Selector(null, 0, nowMillis, ids, null);
+            long[] excludedIds = commands.stream()
+                    .filter(request ->
+                            request.isAcknowledged() && !selected.contains(request) && events.drawBoolean(0.5))
+                    .mapToLong(request -> request.getResponse().requestId())
+                    .sorted()
+                    .toArray();
+            return nowMillis -> new Selector(null, 0, nowMillis, ids, null, excludedIds);
         }
         List<TraceId> traceIds =
                 selected.stream().map(ClientRequest::getTraceId).sorted().toList();

@@ -1,31 +1,45 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.coordinator.CommandResult;
+import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.repair.Containment;
 import dev.untaint.simulator.cluster.Cluster;
-import dev.untaint.simulator.cluster.LogNode;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Contains principals and resubmits repairs, and notes when each containment was reported to be in force. */
 public final class Responder {
     private static final long POLL_MICROS = 100_000;
 
-    /** From the report that the containment was in force until the command to lift it, in logical time. */
-    public record ContainedPeriod(String principal, long startTimestamp, long endTimestamp) {}
+    /**
+     * From the report that the containment was in force until the command to lift or narrow it, in logical time.
+     *
+     * @param startMillis the latest time that a metadata node had at the start
+     * @param retainedFromMillis earlier records may have expired at the start
+     */
+    public record ContainedPeriod(
+            Containment containment,
+            long startMillis,
+            long retainedFromMillis,
+            long startTimestamp,
+            long endTimestamp) {}
 
     private final Cluster cluster;
     private final EventQueue events;
     private final Administrator administrator;
-    private final Map<String, Long> startTimestamps = new TreeMap<>();
-    private final Set<String> containedPrincipals = new TreeSet<>();
+    private final Map<String, ContainedPeriod> openPeriods = new TreeMap<>();
+    /** The {@code fromMillis} that was last confirmed, by principal. */
+    private final Map<String, Long> confirmedFromMillis = new TreeMap<>();
+
     private final List<ContainedPeriod> periods = new ArrayList<>();
     private int pendingCount;
 
@@ -35,44 +49,88 @@ public final class Responder {
         this.administrator = administrator;
     }
 
-    /** Contains {@code principal}, which must never have been contained, and calls back once that is durable. */
+    /** Contains {@code principal}, which must not be contained, and calls back once that is durable. */
     public void containPrincipal(String principal, Runnable onDurable) {
         pendingCount++;
-        administrator.submit(new MetadataCommand.Contain(principal, 0, 0, true), _ -> {
-            containedPrincipals.add(principal);
+        confirmContainment(principal, 0, onDurable);
+    }
+
+    /** Sets the {@code fromMillis} of a containment with a confirmation, and calls back once that is durable. */
+    public void confirmContainment(String principal, long fromMillis, Runnable onDurable) {
+        endPeriod(principal);
+        administrator.submit(nowMillis -> new MetadataCommand.Contain(principal, fromMillis, nowMillis, false), _ -> {
+            confirmedFromMillis.put(principal, fromMillis);
             pollContainment(principal);
             onDurable.run();
         });
     }
 
+    /** Contains a contained principal from the present time, without a confirmation. It must release nothing. */
+    public void containAgain(String principal, Runnable onAnswered) {
+        administrator.submit(
+                nowMillis -> new MetadataCommand.Contain(principal, nowMillis, nowMillis, true), _ -> onAnswered.run());
+    }
+
     public void liftContainment(String principal) {
-        containedPrincipals.remove(principal);
-        Long startTimestamp = startTimestamps.remove(principal);
-        if (startTimestamp != null) {
-            periods.add(new ContainedPeriod(principal, startTimestamp, events.createTimestamp()));
-        }
+        endPeriod(principal);
         administrator.submit(new MetadataCommand.Lift(principal), _ -> pendingCount--);
     }
 
     public boolean isInForce(String principal) {
-        return startTimestamps.containsKey(principal);
+        return openPeriods.containsKey(principal);
+    }
+
+    /** Returns the status of each coordinator that believes it leads. */
+    public List<ContainmentStatus> listContainmentStatuses() {
+        return cluster.getMetadataNodes().stream()
+                .filter(node -> node.getProcess().isRunning())
+                .flatMap(node -> Stream.ofNullable(node.getCoordinator().findPolicyControl()))
+                .map(PolicyControl::getContainmentStatus)
+                .toList();
+    }
+
+    private void endPeriod(String principal) {
+        confirmedFromMillis.remove(principal);
+        ContainedPeriod open = openPeriods.remove(principal);
+        if (open != null) {
+            periods.add(new ContainedPeriod(
+                    open.containment,
+                    open.startMillis,
+                    open.retainedFromMillis,
+                    open.startTimestamp,
+                    events.createTimestamp()));
+        }
     }
 
     private void pollContainment(String principal) {
-        if (!containedPrincipals.contains(principal)) {
+        Long fromMillis = confirmedFromMillis.get(principal);
+        if (fromMillis == null || isInForce(principal)) {
             return;
         }
-        for (LogNode node : cluster.getMetadataNodes()) {
-            PolicyControl control =
-                    node.getProcess().isRunning() ? node.getCoordinator().findPolicyControl() : null;
-            if (control != null
-                    && control.isContained(principal)
-                    && control.getContainmentStatus().waitingFor().isEmpty()) {
-                startTimestamps.put(principal, events.createTimestamp());
+        for (ContainmentStatus status : listContainmentStatuses()) {
+            Containment containment = status.findContainment(principal);
+            if (containment != null
+                    && containment.fromMillis() == fromMillis
+                    && status.waitingFor().isEmpty()) {
+                openPeriods.put(
+                        principal,
+                        new ContainedPeriod(
+                                containment,
+                                findLatestTimeMillis().orElse(Long.MAX_VALUE),
+                                cluster.getDurableState().getExpiredBeforeMillis(),
+                                events.createTimestamp(),
+                                DurableState.NEVER));
                 return;
             }
         }
         events.schedule(POLL_MICROS, () -> pollContainment(principal));
+    }
+
+    OptionalLong findLatestTimeMillis() {
+        return cluster.getMetadataNodes().stream()
+                .filter(node -> node.getProcess().isRunning())
+                .flatMapToLong(node -> node.findAgreedTimeMillis().stream())
+                .max();
     }
 
     /** Resubmits a repair as soon as it is done, unless it is cancelled or left as a plan. */

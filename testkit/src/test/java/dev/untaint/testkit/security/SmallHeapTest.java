@@ -94,7 +94,7 @@ class SmallHeapTest {
         }
         try (TestPeer peer = TestPeer.connectAs(file, "s1-0", receiverName)) {
             // 20 MiB on the wire, and 160 MiB if it were decoded.
-            peer.sendMessage(new StreamMessage.HoldCheck(1, 1, new long[20 << 20]));
+            peer.sendMessage(new StreamMessage.HoldCheck(1, 1, new long[20 << 20], new long[0]));
             assertConnectionClosed(peer::awaitPong);
         }
     }

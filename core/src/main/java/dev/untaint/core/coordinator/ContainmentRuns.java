@@ -1,0 +1,200 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.repair.Containment;
+import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.TraceCounts;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a run for each set of containments that must be traced, for one term of the coordinator. Owner thread only.
+ *
+ * <p>The groups clear no effect while a run is missing, so ending one is always safe. A refused run starts again after
+ * a backoff, and at once after a commit or a change of a leader.
+ */
+final class ContainmentRuns {
+    private static final Logger LOG = LoggerFactory.getLogger(ContainmentRuns.class);
+
+    /** Every effect in the cluster waits for three rounds. */
+    private static final long REFRESH_MILLIS = 100;
+    /** A run keeps history from expiring, so it starts again after this long. */
+    private static final long MAX_RUN_MILLIS = 86_400_000;
+
+    private static final long FIRST_BACKOFF_MILLIS = 1_000;
+    private static final long MAX_BACKOFF_MILLIS = 16_000;
+    /** No repair has this id. */
+    private static final long NO_REPAIR_ID = -1;
+
+    private static final class Trace {
+        @Nullable RunControl run;
+        /** In cluster time. */
+        long startMillis;
+        /** In monotonic time. */
+        long retryMillis = Long.MIN_VALUE;
+
+        long backoffMillis = FIRST_BACKOFF_MILLIS;
+        /** It stays until a later run has completed a round. */
+        String problem = "";
+
+        @Nullable TraceCounts findCounts() {
+            return run == null ? null : run.getCompleteCounts();
+        }
+    }
+
+    private final CoordinatorTerm term;
+    private final MetadataState state;
+    private final GroupReports groups;
+    private final Map<List<Containment>, Trace> traces = new LinkedHashMap<>();
+
+    /** The epoch, leaders and handover state for which the runs are valid. */
+    private List<Object> basis = List.of();
+    /** The repair to whose run the traces have yielded their memory. */
+    private long priorityRepairId = NO_REPAIR_ID;
+
+    ContainmentRuns(CoordinatorTerm term) {
+        this.term = term;
+        state = term.state;
+        groups = term.groups;
+    }
+
+    Stream<RunControl> streamRuns() {
+        return traces.values().stream().flatMap(trace -> Stream.ofNullable(trace.run));
+    }
+
+    /** Returns the time, at most {@code nowMillis}, from which the runs count the retention. */
+    long getPinnedMillis(long nowMillis) {
+        return traces.values().stream()
+                .filter(trace -> trace.run != null)
+                .mapToLong(trace -> trace.startMillis)
+                .reduce(nowMillis, Math::min);
+    }
+
+    boolean hasProblem() {
+        return traces.values().stream().anyMatch(trace -> !trace.problem.isEmpty());
+    }
+
+    /** Returns whether every run that the policy needs has completed a round. */
+    boolean isComplete() {
+        return listTracedSets().stream()
+                .map(traces::get)
+                .allMatch(trace -> trace != null && trace.findCounts() != null);
+    }
+
+    ContainmentStatus.Entry createEntry(Containment containment) {
+        Trace own = traces.get(List.of(containment));
+        TraceCounts counts = own == null ? null : own.findCounts();
+        String problem = traces.entrySet().stream()
+                .filter(entry -> entry.getKey().contains(containment))
+                .map(entry -> entry.getValue().problem)
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
+        return new ContainmentStatus.Entry(containment, counts == null ? null : counts.taintedRequests(), problem);
+    }
+
+    /**
+     * Ends all runs for as long as the repair has one, since the repair is what makes their closures small again.
+     * Returns false if they have no memory to yield.
+     */
+    boolean yieldMemory(long repairId) {
+        if (traces.isEmpty() || priorityRepairId != NO_REPAIR_ID) {
+            return false;
+        }
+        priorityRepairId = repairId;
+        for (Trace trace : traces.values()) {
+            trace.run = null;
+            trace.problem = "repair " + repairId + " needs the tracers' memory budget";
+        }
+        return true;
+    }
+
+    /** {@code needsRun} tests the id of a repair. */
+    void reconcile(LongPredicate needsRun) {
+        List<List<Containment>> sets = listTracedSets();
+        traces.keySet().retainAll(sets);
+        if (!needsRun.test(priorityRepairId)) {
+            priorityRepairId = NO_REPAIR_ID;
+        }
+        if (sets.isEmpty()) {
+            return;
+        }
+        int epoch = state.getEpoch();
+        boolean handingOver = state.getLayout().getState().isHandingOver();
+        followBasis(List.of(epoch, groups.getLeaders(), handingOver));
+        Repair last = state.findLastCommitted();
+        boolean mayStart = !handingOver
+                && priorityRepairId == NO_REPAIR_ID
+                && (last == null || !last.isOpen())
+                && groups.allMatch(report -> report.finish().epoch() == epoch);
+        for (List<Containment> set : sets) {
+            Trace trace = traces.computeIfAbsent(set, _ -> new Trace());
+            if (trace.run != null) {
+                advanceRun(trace, trace.run);
+            } else if (mayStart && term.node.getMonotonicMillis() >= trace.retryMillis) {
+                trace.run = startRun(set);
+                trace.startMillis = term.getClusterMillis();
+            }
+        }
+    }
+
+    private void followBasis(List<Object> next) {
+        if (!basis.equals(next)) {
+            basis = next;
+            for (Trace trace : traces.values()) {
+                trace.run = null;
+                trace.retryMillis = Long.MIN_VALUE;
+            }
+        }
+    }
+
+    private void advanceRun(Trace trace, RunControl run) {
+        long nowMillis = term.node.getMonotonicMillis();
+        if (!run.getRefusal().isEmpty()) {
+            trace.run = null;
+            trace.problem = run.getRefusal();
+            trace.retryMillis = nowMillis + trace.backoffMillis;
+            LOG.warn(
+                    "A containment cannot be traced, so all effects are held; next attempt in {} ms: {}",
+                    trace.backoffMillis,
+                    trace.problem);
+            trace.backoffMillis = Math.min(2 * trace.backoffMillis, MAX_BACKOFF_MILLIS);
+        } else if (term.getClusterMillis() - trace.startMillis > MAX_RUN_MILLIS) {
+            trace.run = null;
+        } else {
+            run.advance(false, nowMillis, term::createStamp);
+            if (run.getCompleteCounts() != null) {
+                trace.problem = "";
+                trace.backoffMillis = FIRST_BACKOFF_MILLIS;
+            }
+        }
+    }
+
+    private RunControl startRun(List<Containment> containments) {
+        long[] excludedIds = state.getRepairs().stream()
+                .filter(repair -> repair.findCommit() != null)
+                .map(repair -> repair.selector().excludedIds())
+                .filter(Objects::nonNull)
+                .flatMapToLong(Arrays::stream)
+                .sorted()
+                .toArray();
+        var scope = new ContainmentScope(containments, excludedIds, term.node.retentionMillis());
+        var setup = new ControlMessage.RunSetup(
+                NO_REPAIR_ID, state.getEpoch() + 1, scope.createSelector(), 0, groups.getLeaders(), scope);
+        var run = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());
+        run.setRefreshMillis(REFRESH_MILLIS);
+        return run;
+    }
+
+    private List<List<Containment>> listTracedSets() {
+        return ContainmentScope.listTracedSets(state.getPolicies().getPolicy());
+    }
+}

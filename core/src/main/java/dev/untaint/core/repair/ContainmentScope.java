@@ -1,0 +1,81 @@
+package dev.untaint.core.repair;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides which requests a run marks for one or more containments.
+ *
+ * @param excludedIds sorted; the requests that committed repairs have excluded as honest
+ */
+public record ContainmentScope(List<Containment> containments, long[] excludedIds, long retentionMillis) {
+    /** History keeps expiring between the creation of a containment and its arrival at a log group. */
+    private static final long MAX_EXPIRY_MARGIN_MILLIS = 60_000;
+
+    /**
+     * Returns the sets that each need a run: each containment alone, and all together. An {@code at_least} can depend on
+     * the writes of two principals, and on neither alone.
+     */
+    public static List<List<Containment>> listTracedSets(Policy policy) {
+        List<List<Containment>> sets = new ArrayList<>();
+        policy.containments().forEach(containment -> sets.add(List.of(containment)));
+        if (sets.size() > 1) {
+            sets.add(policy.containments());
+        }
+        return sets;
+    }
+
+    /** Returns a selector with the time range in which the run searches. The scope replaces its other components. */
+    public Selector createSelector() {
+        long fromMillis = containments.stream()
+                .mapToLong(entry -> Math.max(entry.fromMillis(), entry.createdMillis() - retentionMillis))
+                .min()
+                .orElseThrow();
+        return new Selector(containments.getFirst().principal(), fromMillis, Long.MAX_VALUE, null, null);
+    }
+
+    public List<String> listPrincipals() {
+        return containments.stream().map(Containment::principal).toList();
+    }
+
+    public boolean marks(RequestInfo request) {
+        for (Containment containment : containments) {
+            if (containment.covers(request)) {
+                return !isExcluded(request.id())
+                        && !isExcluded(Containment.getOriginalId(request))
+                        && !followsSender(containment, request.parentId());
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a contained principal's own request may have expired, so that no run can prove it clean. */
+    public boolean mayMiss(long requestId) {
+        return !isExcluded(requestId)
+                && containments.stream().anyMatch(containment -> mayHaveExpired(containment, requestId));
+    }
+
+    /**
+     * A record names only the parent, so the later descendants of an excluded request cannot be recognized. Instead no
+     * child of a retained request is marked: it joins the closure if its sender does.
+     */
+    private boolean followsSender(Containment containment, long senderId) {
+        return senderId != Ids.NONE
+                && excludedIds.length > 0
+                && (isExcluded(senderId)
+                        || (Ids.getTimeMillis(senderId) >= containment.fromMillis()
+                                && !mayHaveExpired(containment, senderId)));
+    }
+
+    private boolean mayHaveExpired(Containment containment, long requestId) {
+        long marginMillis = Math.min(retentionMillis / 2, MAX_EXPIRY_MARGIN_MILLIS);
+        return Ids.getTimeMillis(requestId) < containment.createdMillis() - retentionMillis + marginMillis;
+    }
+
+    private boolean isExcluded(long requestId) {
+        return Arrays.binarySearch(excludedIds, requestId) >= 0;
+    }
+}
