@@ -9,8 +9,8 @@ public interface Checkpoint {
     /**
      * Writes the state into the empty {@code directory}, as immutable files that carry their own checksums. The
      * directory is on the file system of the working directory, so hard links work. Runs at most once, on a background
-     * thread, and returns before the state machine is closed. The caller fsyncs the files. After an exception, a new
-     * checkpoint is captured later.
+     * thread, and returns before the state machine is closed. The caller fsyncs the files. After an exception, the
+     * state machine and its working directory are replaced.
      */
     void writeTo(Path directory) throws IOException;
 }

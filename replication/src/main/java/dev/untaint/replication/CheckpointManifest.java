@@ -66,7 +66,7 @@ record CheckpointManifest(TermIndex lastEntry, List<StateFile> files) {
     static CheckpointManifest decode(byte[] bytes) throws IOException {
         int length = bytes.length - Integer.BYTES;
         if (length < 0 || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(bytes, length)) {
-            throw new IOException("checksum mismatch in the checkpoint manifest");
+            throw new CorruptStateException("checksum mismatch in the checkpoint manifest");
         }
         DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
         int version = input.readInt();

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,8 +15,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -116,12 +116,15 @@ final class CheckpointStore {
             for (CheckpointManifest.StateFile file : manifest.files()) {
                 long sizeBytes = Files.size(getStateDirectory(found.get()).resolve(file.name()));
                 if (sizeBytes != file.sizeBytes()) {
-                    throw new IOException(file.name() + " has " + sizeBytes + " bytes, expected " + file.sizeBytes());
+                    throw new CorruptStateException(
+                            file.name() + " has " + sizeBytes + " bytes, expected " + file.sizeBytes());
                 }
             }
             Files.createDirectories(getStateDirectory(found.get()));
+            // Its publication may have stopped before the fsync, and the log is about to be cut to match it.
+            DurableFiles.syncPath(directory);
             newest = manifest;
-        } catch (IOException e) {
+        } catch (NoSuchFileException | CorruptStateException e) {
             throw new CorruptStateException("cannot load " + found.get(), e);
         }
     }
@@ -140,10 +143,10 @@ final class CheckpointStore {
     /** Makes {@code staged}, whose regular files are fsynced, the newest checkpoint. */
     void publishCheckpoint(Path staged, CheckpointManifest manifest) throws IOException {
         DurableFiles.syncPath(Files.write(staged.resolve(MANIFEST_NAME), manifest.encode()));
-        for (Path subdirectory : findPaths(getStateDirectory(staged), Files::isDirectory)) {
+        for (Path subdirectory : DurableFiles.findPaths(getStateDirectory(staged), BasicFileAttributes::isDirectory)) {
             DurableFiles.syncPath(subdirectory);
         }
-        DurableFiles.createDirectories(directory);
+        DurableFiles.syncPath(DurableFiles.getParent(Files.createDirectories(directory)));
         DurableFiles.publishPath(staged, getDirectory(manifest));
         List<Path> obsolete = new ArrayList<>(DurableFiles.listChildren(directory));
         obsolete.remove(getDirectory(manifest));
@@ -156,9 +159,11 @@ final class CheckpointStore {
         }
     }
 
-    void deleteAll() throws IOException {
+    void setAside(Quarantine quarantine) throws IOException {
         newest = CheckpointManifest.EMPTY;
-        DurableFiles.recreateDirectory(directory);
+        if (!DurableFiles.listChildren(directory).isEmpty()) {
+            quarantine.moveDirectory(directory);
+        }
     }
 
     /** The padding makes the names sort by index. */
@@ -173,7 +178,7 @@ final class CheckpointStore {
         Map<String, CheckpointManifest.StateFile> previousFiles = new HashMap<>();
         newest.files().forEach(file -> previousFiles.put(file.name(), file));
         List<CheckpointManifest.StateFile> files = new ArrayList<>();
-        for (Path path : findPaths(stateDirectory, Files::isRegularFile)) {
+        for (Path path : DurableFiles.findPaths(stateDirectory, BasicFileAttributes::isRegularFile)) {
             String name = stateDirectory.relativize(path).toString();
             Path previousPath = previousDirectory.resolve(name);
             CheckpointManifest.StateFile file = previousFiles.get(name);
@@ -188,11 +193,5 @@ final class CheckpointStore {
             files.add(file);
         }
         return files;
-    }
-
-    private static List<Path> findPaths(Path root, Predicate<Path> filter) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
-            return paths.filter(filter).sorted().toList();
-        }
     }
 }

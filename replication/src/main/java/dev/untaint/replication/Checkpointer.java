@@ -5,13 +5,12 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes a checkpoint after each threshold of applied bytes, one at a time, and purges the Raft log behind it.
@@ -22,8 +21,6 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
     private static final int MAX_RETAINED_INTERVALS = 16;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-
     private final ReplicaOptions options;
     private final CheckpointStore store;
     private final Supplier<RaftServer.Division> division;
@@ -33,12 +30,19 @@ final class Checkpointer {
     /** Called after each write, when the next checkpoint may start. */
     private final Runnable idleListener;
 
+    private final Consumer<Throwable> failureListener;
+
     private long bytesSinceCheckpoint;
     private @Nullable CompletableFuture<Void> pendingRequest;
     private volatile boolean isWriting;
     private volatile @Nullable Thread writer;
 
-    Checkpointer(ReplicaContext context, Supplier<RaftServer.Division> division, Runnable idleListener) {
+    Checkpointer(
+            ReplicaContext context,
+            Supplier<RaftServer.Division> division,
+            Runnable idleListener,
+            Consumer<Throwable> failureListener) {
+        this.failureListener = failureListener;
         this.division = division;
         this.idleListener = idleListener;
         options = context.options();
@@ -96,8 +100,9 @@ final class Checkpointer {
             store.writeCheckpoint(checkpoint, lastEntry);
             completion.complete(null);
             purgeLog(lastEntry.getIndex());
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("{}: the checkpoint at {} failed", options.groupName(), lastEntry, e);
+        } catch (IOException | RuntimeException | Error e) {
+            // Another checkpoint would link the same working files, and repeat an fsync that has failed.
+            failureListener.accept(new IOException("the checkpoint at " + lastEntry + " failed: " + e, e));
             completion.completeExceptionally(e);
         } finally {
             isWriting = false;

@@ -2,11 +2,11 @@ package dev.untaint.replication;
 
 import java.io.IOException;
 
-/** A checkpoint or a state machine's file is corrupt, so the replica must be rebuilt from its peers. */
-final class CorruptStateException extends IOException {
+/** A file is missing, or was read and is invalid, so the replica must be rebuilt. An I/O error is no corruption. */
+public final class CorruptStateException extends IOException {
     private static final long serialVersionUID = 1;
 
-    CorruptStateException(String reason) {
+    public CorruptStateException(String reason) {
         super(reason);
     }
 

@@ -1,16 +1,19 @@
 package dev.untaint.replication;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
@@ -32,15 +35,19 @@ public final class DurableFiles {
         syncPath(getParent(target));
     }
 
-    /** Creates {@code directory} and its missing ancestors. */
+    /** Creates {@code directory} and its ancestors. Existing ones are fsynced too: their creator may have failed. */
     static void createDirectories(Path directory) throws IOException {
-        Deque<Path> missing = new ArrayDeque<>();
-        for (Path path = directory; !Files.isDirectory(path); path = getParent(path)) {
-            missing.push(path);
-        }
-        for (Path path : missing) {
-            Files.createDirectories(path);
-            syncPath(getParent(path));
+        Path created = Files.createDirectories(directory).toRealPath();
+        Object device = Files.getAttribute(created, "unix:dev");
+        for (Path parent = created.getParent();
+                parent != null && Files.getAttribute(parent, "unix:dev").equals(device);
+                parent = parent.getParent()) {
+            try {
+                syncPath(parent);
+            } catch (AccessDeniedException _) {
+                // A directory that the node may not read belongs to whoever installed the node.
+                return;
+            }
         }
     }
 
@@ -60,20 +67,28 @@ public final class DurableFiles {
         }
     }
 
-    /** Replaces {@code directory} with an empty one. */
+    /** Replaces {@code directory} with an empty one, which is not durable. */
     static Path recreateDirectory(Path directory) throws IOException {
         FileUtils.deleteFully(directory);
-        createDirectories(directory);
-        return directory;
+        return Files.createDirectories(directory);
     }
 
-    /** Returns the children of {@code directory}, or none if it is absent. */
+    /** Returns the children of {@code directory}, or none if it is absent. An I/O error is no absence. */
     static List<Path> listChildren(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            return List.of();
-        }
+
         try (Stream<Path> children = Files.list(directory)) {
             return children.toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (UncheckedIOException e) {
+            throw new IOException("cannot list " + directory, e);
+        }
+    }
+
+    /** Returns the paths at or below {@code root} whose attributes satisfy {@code filter}, sorted. */
+    static List<Path> findPaths(Path root, Predicate<BasicFileAttributes> filter) throws IOException {
+        try (Stream<Path> paths = Files.find(root, Integer.MAX_VALUE, (_, attributes) -> filter.test(attributes))) {
+            return paths.sorted().toList();
         }
     }
 

@@ -30,7 +30,8 @@ final class PeerConnection implements Closeable {
         OFFER_CHECKPOINT,
         FETCH_CHECKPOINT,
         CHECK_READINESS,
-        START_ELECTION
+        START_ELECTION,
+        CHECK_INTEGRITY
     }
 
     private static final int ACCEPTED = 0;

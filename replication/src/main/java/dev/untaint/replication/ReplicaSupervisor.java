@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -41,6 +42,8 @@ final class ReplicaSupervisor implements RaftReplica {
     private final FileChannel directoryLock;
     private final CheckpointTransfer transfer;
     private final CheckpointFetcher fetcher;
+    private final Quarantine quarantine;
+    private final MachineFailures failures = new MachineFailures();
     private final Thread thread;
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     /** The last entry when the previous session stopped. A shorter log at the next start has lost entries. */
@@ -53,7 +56,6 @@ final class ReplicaSupervisor implements RaftReplica {
     /** What peers are told while no session runs, or null while the files have not been read. */
     private volatile @Nullable PeerStatus storedStatus;
 
-    private volatile @Nullable String reportedCorruption;
     private volatile String stopReason = "starting";
 
     private ReplicaSupervisor(
@@ -64,6 +66,7 @@ final class ReplicaSupervisor implements RaftReplica {
         this.directoryLock = directoryLock;
         options = context.options();
         guard = context.guard();
+        quarantine = context.logFiles().getQuarantine();
         transfer = new CheckpointTransfer(options.directory(), context.network(), context.checkpoints());
         fetcher = new CheckpointFetcher(options, transfer);
         thread = options.newThreadBuilder("supervisor").unstarted(this::superviseReplica);
@@ -137,11 +140,12 @@ final class ReplicaSupervisor implements RaftReplica {
 
     @Override
     public void reportCorruption(String reason) {
-        reportedCorruption = reason;
+        failures.reportCorruption(reason);
     }
 
     @Override
     public void restartStateMachine(Throwable cause) {
+        failures.reportFailure(cause);
         StateMachineDriver current = driver;
         if (current != null) {
             current.handleFailure(cause);
@@ -199,7 +203,10 @@ final class ReplicaSupervisor implements RaftReplica {
                     discardCorruptState(e);
                 }
             } catch (IOException | RuntimeException | Error e) {
-                stopReason = Objects.toString(e.getMessage(), e.toString());
+                // The message of a FileSystemException may be only a path.
+                stopReason = e instanceof FileSystemException
+                        ? e.toString()
+                        : Objects.toString(e.getMessage(), e.toString());
                 if (!stopReason.equals(lastFailure)) {
                     LOG.error("{}: the replica has stopped and will restart", options.groupName(), e);
                 }
@@ -222,12 +229,13 @@ final class ReplicaSupervisor implements RaftReplica {
         }
         Path workingDirectory = options.directory().resolve("work");
         FileUtils.deleteFully(workingDirectory);
+        quarantine.deleteIfLargerThan(freeBytes.getAsLong() - START_FREE_BYTES, context.network());
         checkFreeSpace(START_FREE_BYTES);
         if (!guard.hasVoteFloor()) {
             // Before the slow steps, so that a peer that fails meanwhile does not block this start.
             guard.queryPeers();
         }
-        reportedCorruption = null;
+        failures.clearReports();
         try (RatisSession created = new RatisSession(context, createMachine(workingDirectory))) {
             if (awaitVoteFloor()) {
                 storedStatus = null;
@@ -259,7 +267,7 @@ final class ReplicaSupervisor implements RaftReplica {
             return factory.create(this, workingDirectory, checkpointDirectory);
         } catch (IOException | RuntimeException e) {
             checkFreeSpace(MIN_FREE_BYTES);
-            if (checkpointDirectory == null) {
+            if (checkpointDirectory == null || !MachineFailures.isCorruption(e)) {
                 throw e;
             }
             throw new CorruptStateException("cannot restore " + checkpointDirectory, e);
@@ -284,13 +292,12 @@ final class ReplicaSupervisor implements RaftReplica {
         try {
             while (!fetcher.hasStagedCheckpoint() && sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
                 checkFreeSpace(MIN_FREE_BYTES);
-                String corruption = reportedCorruption;
-                if (corruption != null) {
-                    throw new CorruptStateException(corruption);
-                }
+                failures.checkReports();
                 started.checkHealth();
                 context.network().closeBlockedConnections();
-                if (!started.isCaughtUp()) {
+                if (started.isCaughtUp()) {
+                    quarantine.deleteIfReplaced(context.network());
+                } else {
                     guard.queryPeers();
                 }
             }
@@ -308,8 +315,8 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     /**
-     * Deletes the log and the checkpoints once both peers are caught up. A replica announces its corruption before it
-     * asks, so a defect that all three take for corruption cannot make two of them delete their files.
+     * Moves the log and the checkpoints to the quarantine once both peers are caught up. A replica announces its
+     * corruption before it asks, so a defect that all three take for corruption cannot make two of them do so.
      */
     private void discardCorruptState(CorruptStateException corruption) throws IOException {
         LOG.error("{}: the state is corrupt", options.groupName(), corruption);
@@ -325,8 +332,8 @@ final class ReplicaSupervisor implements RaftReplica {
                     throw new IOException("another replica is corrupt too: " + corruption.getMessage(), corruption);
                 }
                 if (Collections.frequency(healths, PeerStatus.Health.CAUGHT_UP) == ReplicaOptions.REPLICA_COUNT - 1) {
-                    context.logFiles().deleteLog();
-                    context.checkpoints().deleteAll();
+                    context.logFiles().setLogAside();
+                    context.checkpoints().setAside(quarantine);
                     transfer.deleteAll();
                     expectedLastEntry = TermIndex.INITIAL_VALUE;
                     return;

@@ -46,6 +46,7 @@ final class StateMachineDriver extends BaseStateMachine {
     private final CheckpointedStateMachine machine;
     private final Consumer<Throwable> failureListener;
     private final Checkpointer checkpointer;
+    private final SegmentNameSync segmentNameSync;
     private final EntryDecoder decoder = new EntryDecoder();
     private final Semaphore backlogPermits = new Semaphore(MAX_BACKLOG_BYTES);
     private final CompletableFuture<RaftServer.Division> division = new CompletableFuture<>();
@@ -63,7 +64,9 @@ final class StateMachineDriver extends BaseStateMachine {
         this.context = context;
         this.machine = machine;
         this.failureListener = failureListener;
-        checkpointer = new Checkpointer(context, division::join, () -> runOnOwner(this::checkpointIfDue));
+        checkpointer =
+                new Checkpointer(context, division::join, () -> runOnOwner(this::checkpointIfDue), this::handleFailure);
+        segmentNameSync = new SegmentNameSync(context.logFiles());
         appliedEntry = context.checkpoints().getLastEntry();
         deliveredIndex = appliedEntry.getIndex();
         setLastAppliedTermIndex(appliedEntry);
@@ -140,6 +143,11 @@ final class StateMachineDriver extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         division.complete(server.getDivision(groupId));
+    }
+
+    @Override
+    public DataApi data() {
+        return segmentNameSync;
     }
 
     @Override

@@ -13,7 +13,8 @@ public interface StateMachineFactory {
      * @param workingDirectory an empty directory for the state machine's files
      * @param checkpointDirectory the newest checkpoint, or null; a later checkpoint deletes it, so hard-link the files
      *     that are needed after this call into {@code workingDirectory}
-     * @throws IOException if the checkpoint is corrupt; the replica then fetches one from a peer
+     * @throws IOException if the attempt has failed, and is to be repeated. Only if it is or has as a cause a {@link
+     *     CorruptStateException} or a {@code CorruptHistoryException} does the replica fetch a peer's checkpoint.
      */
     CheckpointedStateMachine create(RaftReplica log, Path workingDirectory, @Nullable Path checkpointDirectory)
             throws IOException;

@@ -124,7 +124,7 @@ final class RecordingMachine implements CheckpointedStateMachine {
             ids.add(content.getLong());
         }
         if (content.getLong() != computeChecksum(content.array())) {
-            throw new IOException("checksum mismatch in " + file);
+            throw new CorruptStateException("checksum mismatch in " + file);
         }
     }
 

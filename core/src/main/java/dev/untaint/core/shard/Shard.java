@@ -12,6 +12,7 @@ import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.Store;
 import java.util.List;
 import java.util.Objects;
@@ -297,6 +298,11 @@ public final class Shard {
     }
 
     private void rebuildStore(RuntimeException error) {
+        if (error instanceof FailedStoreException) {
+            LOG.error("{} reopens its store", context.info.getName(), error);
+            restartSession("had an I/O error in its store");
+            return;
+        }
         LOG.error("{} has a corrupt store, and rebuilds it from the log", context.info.getName(), error);
         storeWriter.wipe();
         restartSession("has a corrupt store");

@@ -4,6 +4,7 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
@@ -52,8 +53,11 @@ final class StoreWriter {
         this.onCorruption = onCorruption;
     }
 
+    /** Returns whether the store cannot continue from its position, so that the shard must recover. */
     static boolean isCorruption(RuntimeException error) {
-        return error instanceof CorruptStoreException || error instanceof MalformedDataException;
+        return error instanceof CorruptStoreException
+                || error instanceof FailedStoreException
+                || error instanceof MalformedDataException;
     }
 
     /** Writes {@code records}, keeping only the last mutation of each entry. Only for a task. */

@@ -4,6 +4,7 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.codec.VersionedCodec;
+import dev.untaint.replication.CorruptStateException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -15,11 +16,14 @@ import java.util.zip.CRC32C;
  * Reads and writes one encoded value as a file.
  *
  * <pre>
- * | schema version: 4 bytes | CRC32C of the value: 4 bytes | value |
+ * | schema version: 4 bytes | CRC32C of the version and the value: 4 bytes | value |
  * </pre>
+ *
+ * <p>In version 3 the checksum covers only the value.
  */
 final class SnapshotFiles {
     private static final int HEADER_BYTES = 8;
+    private static final int UNCHECKED_VERSION = 3;
 
     private SnapshotFiles() {}
 
@@ -28,7 +32,7 @@ final class SnapshotFiles {
         try (OutputStream output = Files.newOutputStream(file)) {
             output.write(ByteBuffer.allocate(HEADER_BYTES)
                     .putInt(VersionedCodec.SCHEMA_VERSION)
-                    .putInt(computeChecksum(bytes, 0))
+                    .putInt(computeChecksum(VersionedCodec.SCHEMA_VERSION, bytes, 0))
                     .array());
             output.write(bytes);
         }
@@ -37,8 +41,8 @@ final class SnapshotFiles {
     static <T> T read(Path file, Class<T> type) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer header = ByteBuffer.wrap(bytes);
-        if (bytes.length < HEADER_BYTES || header.getInt(4) != computeChecksum(bytes, HEADER_BYTES)) {
-            throw new IOException("the checksum of " + file + " does not match");
+        if (bytes.length < HEADER_BYTES || header.getInt(4) != computeChecksum(header.getInt(0), bytes, HEADER_BYTES)) {
+            throw new CorruptStateException("the checksum of " + file + " does not match");
         }
         ByteReader reader = new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
         try {
@@ -49,8 +53,11 @@ final class SnapshotFiles {
         return Codecs.get(type).read(reader);
     }
 
-    private static int computeChecksum(byte[] bytes, int offset) {
+    private static int computeChecksum(int version, byte[] bytes, int offset) {
         CRC32C checksum = new CRC32C();
+        if (version != UNCHECKED_VERSION) {
+            checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(version).array());
+        }
         checksum.update(bytes, offset, bytes.length - offset);
         return (int) checksum.getValue();
     }

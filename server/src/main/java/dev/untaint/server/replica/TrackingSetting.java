@@ -1,8 +1,10 @@
 package dev.untaint.server.replica;
 
 import dev.untaint.config.InvalidConfigException;
+import dev.untaint.replication.CorruptStateException;
 import dev.untaint.replication.DurableFiles;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +34,10 @@ final class TrackingSetting {
     }
 
     /** A corrupt file counts as absent, like a replaced disk: the peers refuse a node with the other setting. */
-    private static @Nullable Stored findStored(Path file) {
+    private static @Nullable Stored findStored(Path file) throws IOException {
         try {
             return SnapshotFiles.read(file, Stored.class);
-        } catch (IOException _) {
+        } catch (NoSuchFileException | CorruptStateException _) {
             return null;
         }
     }
