@@ -9,6 +9,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.List;
 /**
  * Finds the requests that match the selector, through the index of its most selective component. A child request that
  * has no step yet is found through the step that sent it. Only the tracer's thread calls it.
+ *
+ * <p>No index leads from an undone request to the one that replaces it. Both have the same principal, so a search by
+ * request id goes on with the principals of the undone requests that it has found.
  */
 final class MarkedSearch {
     private static final int MAX_PAGE_RECORDS = 4_096;
@@ -23,7 +27,12 @@ final class MarkedSearch {
     private final TraceContext context;
     private final HistoryReader reader;
     private final Index index;
-    private final long[] terms;
+
+    /** The selector's terms for {@link #index}, followed by {@link #undonePrincipalTerms}. */
+    private final LongArrayList terms;
+
+    private final LongOpenHashSet undonePrincipalTerms = new LongOpenHashSet();
+
     /** Empty if a request of any principal may match. */
     private final byte[][] principals;
 
@@ -42,19 +51,19 @@ final class MarkedSearch {
                 .toArray(byte[][]::new);
         if (selector.requestIds() != null) {
             index = Index.REQUEST;
-            terms = Arrays.stream(selector.requestIds()).map(Terms::ofRequest).toArray();
+            terms = LongArrayList.toList(Arrays.stream(selector.requestIds()).map(Terms::ofRequest));
         } else if (selector.traceIds() != null) {
             index = Index.TRACE;
-            terms = selector.traceIds().stream().mapToLong(Terms::ofTrace).toArray();
+            terms = LongArrayList.toList(selector.traceIds().stream().mapToLong(Terms::ofTrace));
         } else {
             index = Index.PRINCIPAL;
-            terms = names.stream().mapToLong(Terms::ofPrincipal).toArray();
+            terms = LongArrayList.toList(names.stream().mapToLong(Terms::ofPrincipal));
         }
-        termIndex = context.job.frozen() ? terms.length : 0;
+        termIndex = context.job.frozen() ? terms.size() : 0;
     }
 
     boolean isComplete() {
-        return termIndex == terms.length;
+        return termIndex == terms.size();
     }
 
     /** Searches the next page of the history before the end offset. Returns the work done. */
@@ -65,8 +74,15 @@ final class MarkedSearch {
         while (!isComplete() && work < MAX_PAGE_RECORDS) {
             long fromOffset = Math.max(firstOffset, nextOffset);
             offsets.clear();
+            Index searchedIndex = termIndex < terms.size() - undonePrincipalTerms.size() ? index : Index.PRINCIPAL;
             reader.findOffsets(
-                    index, terms[termIndex], false, fromOffset, context.endOffset, MAX_PAGE_RECORDS, offsets);
+                    searchedIndex,
+                    terms.getLong(termIndex),
+                    false,
+                    fromOffset,
+                    context.endOffset,
+                    MAX_PAGE_RECORDS,
+                    offsets);
             for (int element = 0; element < offsets.size(); element++) {
                 RecordView record = reader.read(offsets.getLong(element));
                 if (record != null && record.isStep()) {
@@ -90,11 +106,11 @@ final class MarkedSearch {
         }
         RequestInfo request = step.decodeRequest();
         if (context.job.marks(request)) {
-            mark(request.id(), offset);
+            mark(request.id(), request.principal(), offset);
         }
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.SEND && context.matchesChild(request, op.getCreatedId())) {
-                mark(op.getCreatedId(), offset);
+                mark(op.getCreatedId(), request.principal(), offset);
             }
         }
     }
@@ -113,9 +129,15 @@ final class MarkedSearch {
         return principals.length == 0;
     }
 
-    private void mark(long requestId, long offset) {
-        if (context.findRemovalEpoch(requestId, offset) == FoldState.SURVIVES) {
+    private void mark(long requestId, String principal, long offset) {
+        int removalEpoch = context.findRemovalEpoch(requestId, offset);
+        if (removalEpoch == FoldState.SURVIVES) {
             marked.add(requestId, MemberBatch.MARKED);
+        } else if (removalEpoch != FoldState.CURRENT_EPOCH
+                && index == Index.REQUEST
+                && !isComplete()
+                && undonePrincipalTerms.add(Terms.ofPrincipal(principal))) {
+            terms.add(Terms.ofPrincipal(principal));
         }
     }
 }

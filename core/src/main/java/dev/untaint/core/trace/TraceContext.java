@@ -52,6 +52,6 @@ final class TraceContext {
     }
 
     boolean matchesChild(RequestInfo sender, long childId) {
-        return job.marks(new RequestInfo(childId, sender.id(), sender.principal(), sender.traceId(), sender.rerun()));
+        return job.marks(sender.createChild(childId));
     }
 }

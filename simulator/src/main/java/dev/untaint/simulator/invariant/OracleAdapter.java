@@ -3,6 +3,7 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.HistoryPageWriter;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
@@ -16,8 +17,11 @@ import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
@@ -25,9 +29,10 @@ final class OracleAdapter {
     private OracleAdapter() {}
 
     static Verdict verify(RunRecord run) {
+        RequestLineage lineage = new RequestLineage(run);
         Oracle oracle = new Oracle(
                 run.model().getClosures().stream()
-                        .map(OracleAdapter::convertClosure)
+                        .map(closure -> convertClosure(closure, lineage))
                         .toList(),
                 (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
                         ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
@@ -70,22 +75,40 @@ final class OracleAdapter {
         }
     }
 
-    private static dev.untaint.oracle.Repair convertClosure(Closure closure) {
-        Selector selector = closure.selector();
+    private static dev.untaint.oracle.Repair convertClosure(Closure closure, RequestLineage lineage) {
         long[] marked = closure.batches().stream()
                 .flatMapToLong(batch -> IntStream.range(0, batch.size())
                         .filter(index -> batch.causes()[index] == MemberBatch.MARKED)
                         .mapToLong(index -> batch.ids()[index]))
                 .toArray();
         return new dev.untaint.oracle.Repair(
-                dev.untaint.oracle.Selector.of(
-                        selector.principal(),
-                        selector.fromMillis(),
-                        selector.toMillis(),
-                        selector.requestIds(),
-                        selector.traceIds()),
+                convertSelector(closure, lineage),
                 ReferenceModel.streamMembers(closure).toArray(),
                 marked);
+    }
+
+    /** The oracle knows no resubmission, so a selector that matches through an original becomes a set of ids. */
+    private static dev.untaint.oracle.Selector convertSelector(Closure closure, RequestLineage lineage) {
+        Selector selector = closure.selector();
+        var converted = dev.untaint.oracle.Selector.of(
+                selector.principal(),
+                selector.fromMillis(),
+                selector.toMillis(),
+                selector.requestIds(),
+                selector.traceIds());
+        Set<Long> markedIds = new HashSet<>();
+        boolean matchesOriginal = false;
+        for (RequestInfo request : lineage.getRequests()) {
+            Predicate<Long> matches = id ->
+                    converted.matches(id, request.principal(), request.traceId().toString());
+            boolean replacesMatch =
+                    lineage.listReplacedIds(request, closure.epoch()).stream().anyMatch(matches);
+            if (replacesMatch || matches.test(request.id())) {
+                markedIds.add(request.id());
+            }
+            matchesOriginal |= replacesMatch;
+        }
+        return matchesOriginal ? dev.untaint.oracle.Selector.ofRequestIds(markedIds) : converted;
     }
 
     private static dev.untaint.oracle.Value convertValue(Value value) {

@@ -1,0 +1,102 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.cluster.DurableRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The requests of a run, with their steps, descendants and originals. Of a {@link Rerun}, it trusts two ids only. */
+final class RequestLineage {
+    private final Map<Long, RequestInfo> requests = new LinkedHashMap<>();
+    private final Map<Long, Integer> creationEpochs = new HashMap<>();
+    private final Map<Long, List<DurableRecord>> steps = new HashMap<>();
+    private final Map<Long, List<Long>> childIds = new HashMap<>();
+
+    RequestLineage(RunRecord run) {
+        run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
+            RequestInfo request = step.request();
+            if (step.callPath().equals(Rerun.SENDER_PATH)) {
+                addRequest(
+                        new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId()),
+                        step);
+            } else {
+                addRequest(request, step);
+                steps.computeIfAbsent(request.id(), _ -> new ArrayList<>()).add(durable);
+            }
+            for (Op op : step.ops()) {
+                if (op instanceof Op.Send send) {
+                    addRequest(request.createChild(send.childId()), step);
+                    childIds.computeIfAbsent(request.id(), _ -> new ArrayList<>())
+                            .add(send.childId());
+                }
+            }
+        });
+    }
+
+    private void addRequest(RequestInfo request, StreamRecord.Step step) {
+        requests.putIfAbsent(request.id(), request);
+        creationEpochs.putIfAbsent(request.id(), step.epoch());
+    }
+
+    Collection<RequestInfo> getRequests() {
+        return requests.values();
+    }
+
+    RequestInfo getRequest(long requestId) {
+        return Objects.requireNonNull(requests.get(requestId));
+    }
+
+    /** Omits the steps that send a resubmitted request. */
+    List<DurableRecord> getSteps(long requestId) {
+        return steps.getOrDefault(requestId, List.of());
+    }
+
+    /** Returns {@code rootId}, followed by its descendants. */
+    List<Long> listTree(long rootId) {
+        List<Long> ids = new ArrayList<>(List.of(rootId));
+        for (int index = 0; index < ids.size(); index++) {
+            ids.addAll(childIds.getOrDefault(ids.get(index), List.of()));
+        }
+        return ids;
+    }
+
+    /** Returns {@code rootId}, the originals that the requests of its tree replace, and so on. */
+    List<Long> listOriginals(long rootId) {
+        List<Long> ids = new ArrayList<>(List.of(rootId));
+        for (int index = 0; index < ids.size(); index++) {
+            for (long id : listTree(ids.get(index))) {
+                Rerun rerun = getRequest(id).rerun();
+                if (rerun != null && !ids.contains(rerun.originalId())) {
+                    ids.add(rerun.originalId());
+                }
+            }
+        }
+        return ids;
+    }
+
+    /** Returns the requests that {@code request} stands for, if it existed before the repair of {@code epoch}. */
+    List<Long> listReplacedIds(RequestInfo request, int epoch) {
+        List<Long> ids = new ArrayList<>();
+        if (creationEpochs.getOrDefault(request.id(), 0) >= epoch) {
+            return ids;
+        }
+        RequestInfo current = request;
+        while (current.isResubmitted()) {
+            current = getRequest(Objects.requireNonNull(current.rerun()).originalId());
+            ids.add(current.id());
+        }
+        if (current.rerun() instanceof Rerun rerun) {
+            listOriginals(rerun.originalId())
+                    .forEach(rootId -> listTree(rootId).stream().skip(1).forEach(ids::add));
+        }
+        return ids;
+    }
+}
