@@ -64,7 +64,10 @@ class IncidentWorkflowTest extends MarketplaceTestBase {
                         "alice worklist.sign_off",
                         "alice worklist.sign_off",
                         "root export",
+                        "root export",
+                        "root export",
                         "alice repair.apply",
+                        "root export",
                         "alice repair.create");
     }
 

@@ -1,7 +1,9 @@
 package dev.untaint.cli.incident;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** The options that choose categories of the worklist. */
 final class EffectFilter {
@@ -13,4 +15,25 @@ final class EffectFilter {
 
     @Option(names = "--status", paramLabel = "STATUS", description = "Such as irreversible or unknown.")
     @Nullable String status;
+
+    /** Returns the chosen categories of a worklist's summary. */
+    List<JsonNode> selectCategories(JsonNode summary) {
+        return summary.path("categories")
+                .valueStream()
+                .filter(category -> matches(service, category.path("service"))
+                        && matches(type, category.path("type"))
+                        && matches(status, category.path("status")))
+                .toList();
+    }
+
+    /** Returns the number of chosen effects, open or not. A worklist only grows, so it identifies what was shown. */
+    long countEffects(JsonNode summary) {
+        return selectCategories(summary).stream()
+                .mapToLong(category -> category.path("total").asLong())
+                .sum();
+    }
+
+    private static boolean matches(@Nullable String expected, JsonNode member) {
+        return expected == null || expected.equals(member.asString());
+    }
 }

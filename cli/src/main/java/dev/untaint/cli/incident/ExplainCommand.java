@@ -7,6 +7,7 @@ import dev.untaint.client.Query;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -22,6 +23,8 @@ import tools.jackson.databind.JsonNode;
         name = "explain",
         description = "Prints the reads and writes from a request or a field back to a marked request.")
 final class ExplainCommand implements Callable<Integer> {
+    private static final int DEFAULT_MAX_LINKS = 50;
+
     /** What is explained. */
     static final class Subject {
         @Option(names = "--request", paramLabel = "REQUEST_ID", description = "A request that the repair undoes.")
@@ -42,6 +45,9 @@ final class ExplainCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     Subject subject = new Subject();
 
+    @Option(names = "--limit", paramLabel = "N", description = "Links to print. Default: 50, or all with --json.")
+    @Nullable Integer limit;
+
     @Parameters(paramLabel = "ID")
     String id = "";
 
@@ -54,10 +60,26 @@ final class ExplainCommand implements Callable<Integer> {
                         .add("service", subject.field.get(0))
                         .add("key", subject.field.get(1))
                         .add("field", subject.field.get(2));
+        int remainingCount = Objects.requireNonNullElse(limit, options.json ? Integer.MAX_VALUE : DEFAULT_MAX_LINKS);
+        if (remainingCount < 1) {
+            throw new IllegalArgumentException("--limit must be at least 1, but is " + limit);
+        }
         try (AdminClient admin = options.createAdminClient()) {
             while (true) {
                 JsonNode explanation = admin.get(query.toString());
-                explanation.path("chain").forEach(options.json ? options::printJson : this::printLink);
+                for (JsonNode link : explanation.path("chain")) {
+                    if (remainingCount-- == 0) {
+                        String arguments = id + " --request "
+                                + link.at("/request/request_id").asString();
+                        options.printNote("The chain is longer. Raise --limit, or continue: "
+                                + options.formatCommand("repair explain", arguments));
+                        return ExitCode.OK;
+                    } else if (options.json) {
+                        options.printJson(link);
+                    } else {
+                        printLink(link);
+                    }
+                }
                 if (!explanation.hasNonNull("next_request_id")) {
                     return ExitCode.OK;
                 }

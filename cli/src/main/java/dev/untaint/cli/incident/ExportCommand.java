@@ -12,7 +12,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code untaint repair export}. */
-@Command(name = "export", description = "Exports a whole list of a repair, as JSON Lines or CSV.")
+@Command(
+        name = "export",
+        description = "Exports a whole list of a repair, as JSON Lines or CSV. Exits with 3 if it may lack rows.")
 final class ExportCommand implements Callable<Integer> {
     private static final String LIST_NAMES =
             "requests, undone, changes, effects, violations, exposed, worklist, timed-out";
@@ -39,12 +41,10 @@ final class ExportCommand implements Callable<Integer> {
         }
         String path = AdminClient.getRepairPath(id) + "/" + list;
         try (AdminClient admin = options.createAdminClient()) {
-            if (output == null) {
-                ListExport.printLines(options, admin, path);
-            } else {
-                ListExport.writeFile(options, admin, path, output);
-            }
+            boolean complete = output == null
+                    ? ListExport.printLines(options, admin, path, line -> line)
+                    : ListExport.writeFile(options, admin, path, output);
+            return complete ? ExitCode.OK : ConnectionOptions.EXIT_FOLLOW_UP;
         }
-        return ExitCode.OK;
     }
 }

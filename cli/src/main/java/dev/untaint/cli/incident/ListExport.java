@@ -16,26 +16,31 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Copies a whole list from the server to a file or to the terminal, in bounded memory. */
 final class ListExport {
     private ListExport() {}
 
-    /** The file appears only once it is complete, and only its owner can read it, since rows hold users' data. */
-    static void writeFile(ConnectionOptions options, AdminClient admin, String path, Path file)
+    /**
+     * The file appears only once it has all rows, and only its owner can read it, since rows hold users' data.
+     *
+     * @return false, after a warning, if the server says that the list may lack rows
+     */
+    static boolean writeFile(ConnectionOptions options, AdminClient admin, String path, Path file)
             throws InterruptedException {
         boolean csv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
-        try {
+        HttpResponse<InputStream> response = admin.openListResponse(
+                new Query(path).add("format", csv ? "csv" : null).toString());
+        try (InputStream rows = response.body()) {
             Path partial = Files.createTempFile(
                     Objects.requireNonNull(file.toAbsolutePath().getParent()), "untaint-", ".partial");
-            try (InputStream rows = openRows(
-                            options,
-                            admin,
-                            new Query(path).add("format", csv ? "csv" : null).toString());
-                    OutputStream out = Files.newOutputStream(partial)) {
+            try (OutputStream out = Files.newOutputStream(partial)) {
                 long byteCount = rows.transferTo(out);
                 Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
                 options.printNote("Wrote %,d bytes to %s.".formatted(byteCount, file));
+                return checkComplete(options, path, response);
             } finally {
                 Files.deleteIfExists(partial);
             }
@@ -44,21 +49,21 @@ final class ListExport {
         }
     }
 
-    static void printLines(ConnectionOptions options, AdminClient admin, String path) throws InterruptedException {
-        try (BufferedReader rows =
-                new BufferedReader(new InputStreamReader(openRows(options, admin, path), StandardCharsets.UTF_8))) {
-            rows.lines().map(TerminalText::escape).forEach(options.getOut()::println);
+    /** Prints each line after {@code convert}. The result is that of {@link #writeFile}. */
+    static boolean printLines(ConnectionOptions options, AdminClient admin, String path, UnaryOperator<String> convert)
+            throws InterruptedException {
+        HttpResponse<InputStream> response = admin.openListResponse(path);
+        try (BufferedReader rows = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
+            rows.lines().map(convert).map(TerminalText::escape).forEach(options.getOut()::println);
+            return checkComplete(options, path, response);
         } catch (IOException e) {
             throw new UncheckedIOException("the list " + path + " is incomplete: " + e, e);
         }
     }
 
-    private static InputStream openRows(ConnectionOptions options, AdminClient admin, String path)
-            throws InterruptedException {
-        HttpResponse<InputStream> response = admin.openListResponse(path);
-        if (response.headers().allValues("Untaint-Incomplete").contains("true")) {
-            options.printNote("warning: " + ReportPrinter.INCOMPLETE_EXPOSED);
-        }
-        return response.body();
+    private static boolean checkComplete(ConnectionOptions options, String path, HttpResponse<?> response) {
+        Optional<String> reasons = response.headers().firstValue("Untaint-Incomplete-Reasons");
+        reasons.ifPresent(text -> options.printNote("warning: the list " + path + " is incomplete: " + text));
+        return reasons.isEmpty();
     }
 }

@@ -14,7 +14,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** {@code untaint repair}: the admin API for people. Results go to standard output, and progress to standard error. */
 @Command(
@@ -87,7 +89,7 @@ public final class RepairCommand {
                 return failWithReason(options, status);
             }
             if (!options.json && !noPreview) {
-                new ReportPrinter(options, admin, id).printReport(false);
+                new ReportPrinter(options, admin, id).printReport(false, false);
             }
             printApplyHint(options, status);
             return ExitCode.OK;
@@ -139,22 +141,39 @@ public final class RepairCommand {
     int printReport(@Mixin ConnectionOptions options, @Parameters(paramLabel = "ID") String id)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
-            RepairStatus status = admin.getRepair(id);
+            RepairStatus status = admin.awaitRepair(
+                    id,
+                    polled ->
+                            polled.getEpoch() == null || !polled.getBlockedOn().isEmpty());
             StatusPrinter.printStatus(options, status);
+            if (status.getEpoch() != null && !status.isDone()) {
+                return options.fail("repair " + id + " has committed, and has a report once it is done; it waits for "
+                        + String.join(", ", status.getBlockedOn()));
+            }
+            boolean complete = true;
             if (options.json) {
                 for (String list : List.of("requests", "changes", "effects", "violations")) {
-                    admin.forEachLine(
+                    complete &= ListExport.printLines(
+                            options,
+                            admin,
                             AdminClient.getRepairPath(id) + "/" + list,
-                            line -> options.printJson(line.asObject().put("list", list)));
+                            line -> JsonMapper.shared()
+                                    .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                                    .readTree(line)
+                                    .asObject()
+                                    .put("list", list)
+                                    .toString());
                 }
             } else {
-                long reviewedRequests = new ReportPrinter(options, admin, id).printReport(!status.isDone());
+                long reviewedRequests =
+                        new ReportPrinter(options, admin, id).printReport(status.isDone(), !status.isDone());
                 if (status.isPlanned()) {
                     options.printNote("To undo: "
                             + options.formatCommand("repair apply", "--reviewed " + reviewedRequests + " " + id));
                 }
             }
-            return checkWorklist(options, admin, status);
+            int exitStatus = checkWorklist(options, admin, status);
+            return complete ? exitStatus : ConnectionOptions.EXIT_FOLLOW_UP;
         }
     }
 

@@ -1,14 +1,14 @@
 package dev.untaint.cli.incident;
 
 import dev.untaint.cli.terminal.Table;
+import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import java.io.PrintWriter;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Prints the summary of a repair for a terminal, section by section as the server computes them. */
 final class ReportPrinter {
-    static final String INCOMPLETE_EXPOSED =
-            "exposed queries may be missing, because a shard crashed, is down or dropped query records";
 
     private static final int MAX_SAMPLE_ROWS = 20;
     private static final int MAX_VIOLATION_ROWS = 1_000;
@@ -23,12 +23,17 @@ final class ReportPrinter {
         this.id = id;
     }
 
-    /** Returns the number of requests that the report covers. With {@code refresh}, it is computed again. */
-    long printReport(boolean refresh) throws InterruptedException {
+    /** Returns the number of requests that the report covers. With {@code refresh}, it is computed again. It fails
+     * if someone else refreshes the report meanwhile, since the number would not be that of the printed rows. */
+    long printReport(boolean committed, boolean refresh) throws InterruptedException {
         if (refresh) {
             admin.refreshSummary(id);
         }
+        String asOf = readAsOf();
         JsonNode changes = admin.awaitSummarySection(id, "changes");
+        printGaps(
+                "broken rules may be missing" + (committed ? "" : ", and effects and values may not be evaluated"),
+                changes);
         printTable("Changed fields by service", changes.path("services"), "service", "fields");
         printSample("Changes", "changes", MAX_SAMPLE_ROWS, "service", "key", "field", "before", "after");
         printTable(
@@ -50,16 +55,37 @@ final class ReportPrinter {
                 "requests",
                 "marked_requests",
                 "writes");
+        printGaps("the handlers and writes of some requests are missing", requests);
         JsonNode exposed = admin.awaitSummarySection(id, "exposed");
         options.getOut()
                 .printf(
-                        "%nQueries that were served a corrupted value: %,d%n",
+                        "%nQueries that were served a corrupted value: %s%,d%n",
+                        exposed.path("incomplete").asBoolean() ? "at least " : "",
                         exposed.path("total").asLong());
-        if (exposed.path("incomplete").asBoolean()) {
-            options.getOut().println("Warning: " + INCOMPLETE_EXPOSED);
-        }
+        printGaps("exposed queries may be missing", exposed);
         options.getOut().flush();
+        if (!committed && !readAsOf().equals(asOf)) {
+            throw new IllegalArgumentException(
+                    "the preview of repair " + id + " was computed again while it was printed; review it again: "
+                            + options.formatCommand("repair preview", id));
+        }
         return requests.path("total").asLong();
+    }
+
+    private String readAsOf() throws InterruptedException {
+        return admin.get(AdminClient.getRepairPath(id) + "/summary")
+                .path("as_of")
+                .asString();
+    }
+
+    private void printGaps(String consequence, JsonNode section) {
+        if (section.path("incomplete").asBoolean()) {
+            String reasons = section.path("incomplete_reasons")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .collect(Collectors.joining("; "));
+            TerminalText.printLine(options.getOut(), 0, "Warning: " + consequence + ": " + reasons);
+        }
     }
 
     private void printSample(String title, String list, int maxRows, String... columns) throws InterruptedException {
@@ -68,7 +94,8 @@ final class ReportPrinter {
         long total = page.path("total").asLong();
         String rest = " (%d of %,d; all: %s)"
                 .formatted(rows.size(), total, options.formatCommand("repair export", id + " " + list));
-        printTable(rows.size() < total ? title + rest : title, rows, columns);
+        String heading = title + (page.path("incomplete").asBoolean() ? " (incomplete)" : "");
+        printTable(rows.size() < total ? heading + rest : heading, rows, columns);
     }
 
     private void printTable(String title, JsonNode rows, String... columns) {

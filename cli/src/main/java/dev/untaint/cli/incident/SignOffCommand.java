@@ -20,7 +20,8 @@ final class SignOffCommand implements Callable<Integer> {
             @Nullable String service,
             @Nullable String type,
             @Nullable String status,
-            boolean all) {}
+            boolean all,
+            @Nullable Long reviewedTotal) {}
 
     @Mixin
     ConnectionOptions options;
@@ -34,6 +35,13 @@ final class SignOffCommand implements Callable<Integer> {
     @Option(names = "--all", description = "The whole worklist.")
     boolean all;
 
+    @Option(
+            names = "--reviewed",
+            paramLabel = "N",
+            description =
+                    "The total of the chosen effects that `repair worklist` showed. Required for those of a resubmission, whose number can grow.")
+    @Nullable Long reviewedTotal;
+
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")
     String note = "";
 
@@ -43,13 +51,28 @@ final class SignOffCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
-            admin.getWorklistSummary(id); // Waits for a worklist that is being computed, however long that takes.
+            // Waits for a worklist that is being computed, however long that takes.
+            JsonNode current = admin.getWorklistSummary(id);
+            boolean byCategory = all || filter.service != null || filter.type != null || filter.status != null;
+            if (byCategory
+                    && reviewedTotal == null
+                    && filter.selectCategories(current).stream()
+                            .anyMatch(category -> category.path("can_grow").asBoolean())) {
+                return options.fail(
+                        ("nothing is signed off: a resubmission has added to these effects, which now total %1$d."
+                                        + " Review them with `%2$s`, and confirm with --reviewed %1$d")
+                                .formatted(filter.countEffects(current), options.formatCommand("repair worklist", id)));
+            }
             JsonNode summary = admin.post(
                     AdminClient.getRepairPath(id) + "/worklist/sign-offs",
-                    new Request(note, effectIds, filter.service, filter.type, filter.status, all));
+                    new Request(note, effectIds, filter.service, filter.type, filter.status, all, reviewedTotal));
             if (options.json) {
                 options.printJson(summary);
             } else {
+                options.getOut()
+                        .printf(
+                                "Effects that got the note: %,d%n",
+                                summary.path("signed").asLong());
                 WorklistCommand.printSummary(options.getOut(), summary);
             }
         }

@@ -23,9 +23,11 @@ final class StatusPrinter {
         printMember(
                 out, "Blocked on", status.getBlockedOn().isEmpty() ? null : String.join(", ", status.getBlockedOn()));
         printMember(out, "Selector", describeSelector(status.json().path("selector")));
-        printMember(out, "Marked requests", "%,d".formatted(status.getMarkedRequests()));
-        printMember(out, "Tainted requests", "%,d (including the marked)".formatted(status.getTaintedRequests()));
-        printMember(out, "Changed fields", "%,d".formatted(status.getChangedFields()));
+        if (status.json().hasNonNull("tainted_requests")) {
+            printMember(out, "Marked requests", "%,d".formatted(status.getMarkedRequests()));
+            printMember(out, "Tainted requests", "%,d (including the marked)".formatted(status.getTaintedRequests()));
+            printMember(out, "Changed fields", "%,d".formatted(status.getChangedFields()));
+        }
         printMember(out, "Epoch", status.getEpoch());
         status.json().path("warnings").forEach(warning -> printMember(out, "Warning", warning.asString()));
     }

@@ -5,6 +5,7 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.Query;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -49,7 +50,11 @@ final class WorklistCommand implements Callable<Integer> {
                         admin,
                         query.toString(),
                         rows -> options.printRows(
-                                rows,
+                                options.json
+                                        ? rows
+                                        : rows.stream()
+                                                .flatMap(WorklistCommand::expandSignOffs)
+                                                .toList(),
                                 "effect_id",
                                 "request_id",
                                 "type",
@@ -58,8 +63,21 @@ final class WorklistCommand implements Callable<Integer> {
                                 "sign_off/actor",
                                 "sign_off/note"));
             }
+            if (open && !options.json) {
+                options.printNote("To sign off exactly these effects, give `repair sign-off` the same filters"
+                        + " or --all, and --reviewed " + filter.countEffects(summary));
+            }
             return open ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
         }
+    }
+
+    /** Returns one row for each sign-off of an effect. */
+    private static Stream<JsonNode> expandSignOffs(JsonNode row) {
+        return Stream.concat(
+                Stream.of(row),
+                row.path("later_sign_offs")
+                        .valueStream()
+                        .map(signOff -> row.asObject().deepCopy().set("sign_off", signOff)));
     }
 
     static void printSummary(PrintWriter out, JsonNode summary) {

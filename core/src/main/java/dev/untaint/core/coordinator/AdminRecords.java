@@ -4,12 +4,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The part of the metadata state that concerns people: tokens, sign-offs and the audit log. Owner thread only. */
 public final class AdminRecords {
     private static final int MAX_TOKENS = 1_000;
     private static final int MAX_SIGN_OFFS_PER_REPAIR = 10_000;
     private static final int MAX_SIGNED_IDS_PER_REPAIR = 200_000;
+
+    /** Sign-offs by category have higher limits, so that a worklist can be closed after single ones are refused. */
+    private static final int MAX_ALL_SIGN_OFFS_PER_REPAIR = 20_000;
+
+    private static final int MAX_CATEGORY_IDS_PER_REPAIR = 2_000_000;
 
     /** The immutable records at a checkpoint. */
     public record Snapshot(List<AdminToken> tokens, List<SignOff> signOffs, List<AuditEntry> auditEntries) {
@@ -71,10 +77,19 @@ public final class AdminRecords {
         long idCount = signOff.effectIds().length
                 + earlier.stream().mapToLong(other -> other.effectIds().length).sum();
         boolean pastLimit = earlier.size() >= MAX_SIGN_OFFS_PER_REPAIR || idCount > MAX_SIGNED_IDS_PER_REPAIR;
-        // A sign-off by category is accepted past the limits. Each closes a category, so the categories bound those.
+
         if (pastLimit && signOff.effectIds().length > 0) {
             return new CommandResult.Conflict("a repair is limited to " + MAX_SIGN_OFFS_PER_REPAIR + " sign-offs of "
                     + MAX_SIGNED_IDS_PER_REPAIR + " single effects in all; sign off the rest by type");
+        }
+        long categoryIdCount = Stream.concat(earlier.stream(), Stream.of(signOff))
+                .flatMap(other -> other.categories().stream())
+                .mapToLong(category -> category.effectIds().length)
+                .sum();
+        if (earlier.size() >= MAX_ALL_SIGN_OFFS_PER_REPAIR || categoryIdCount > MAX_CATEGORY_IDS_PER_REPAIR) {
+            return new CommandResult.Conflict(
+                    "a repair is limited to " + MAX_ALL_SIGN_OFFS_PER_REPAIR + " sign-offs, which cover at most "
+                            + MAX_CATEGORY_IDS_PER_REPAIR + " effects of its resubmission");
         }
         putSignOff(signOff);
         return new CommandResult.Accepted(signOff.repairId());

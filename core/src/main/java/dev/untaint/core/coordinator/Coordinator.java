@@ -97,6 +97,11 @@ public final class Coordinator implements ReplicatedStateMachine {
         return repair == null ? null : createStatus(repair);
     }
 
+    /** Returns the number of committed repairs. */
+    public int getEpoch() {
+        return state.getEpoch();
+    }
+
     public AdminRecords getAdminRecords() {
         return state.getAdminRecords();
     }

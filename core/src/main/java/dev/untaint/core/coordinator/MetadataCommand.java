@@ -32,7 +32,11 @@ public sealed interface MetadataCommand {
     record Apply(long repairId, long maxTaintedRequests) implements MetadataCommand {}
 
     @Tag(2)
-    record Cancel(long repairId, String reason) implements MetadataCommand {}
+    record Cancel(long repairId, String reason, @Since(4) boolean onlyIfUnapplied) implements MetadataCommand {
+        public Cancel(long repairId, String reason) {
+            this(repairId, reason, false);
+        }
+    }
 
     @Tag(3)
     record RecordPlan(long repairId, Repair.Plan plan) implements MetadataCommand {}

@@ -111,7 +111,8 @@ final class MetadataState {
                     case Repair.Cancelled _ -> null;
                     default -> repair;
                 });
-            case MetadataCommand.Cancel(long id, String reason) -> cancelRepair(id, reason);
+            case MetadataCommand.Cancel(long id, String reason, boolean onlyIfUnapplied) ->
+                cancelRepair(id, reason, onlyIfUnapplied);
             case MetadataCommand.RecordPlan(long id, Repair.Plan plan) ->
                 updateRepair(id, repair -> repair.withPlan(plan));
             case MetadataCommand.Suspend(long id, String reason) ->
@@ -155,7 +156,12 @@ final class MetadataState {
         return new Accepted(lastRepairId);
     }
 
-    private CommandResult cancelRepair(long repairId, String reason) {
+    private CommandResult cancelRepair(long repairId, String reason, boolean onlyIfUnapplied) {
+        Repair current = repairs.get(repairId);
+        if (onlyIfUnapplied && current != null && current.state() instanceof Repair.Queued) {
+            return new Conflict(
+                    "repair " + repairId + " is not cancelled: it has been applied since it was shown as a plan");
+        }
         CommandResult result = updateRepair(
                 repairId,
                 repair -> repair.isUncommitted()

@@ -1,16 +1,26 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.codec.Since;
 import java.util.List;
 
 /**
- * A person's statement that items of a repair's worklist are dealt with: single effects, or whole categories. Its size
- * does not depend on how many effects a category has.
+ * A person's statement that items of a repair's worklist are dealt with: single effects, or whole categories. It
+ * covers the effects that the worklist had then, and no later ones.
  */
 public record SignOff(
         long repairId, String actor, long timeMillis, String note, long[] effectIds, List<CategorySize> categories) {
     /** The effects of one service that share a type and a status. */
     public record Category(String service, String type, String status) {}
 
-    /** A category as the signer saw it. The sign-off does not cover it once it has another {@code effectCount}. */
-    public record CategorySize(Category category, int effectCount) {}
+    /**
+     * The {@code effectCount} effects of a category that are signed off.
+     *
+     * @param effectIds those effects if the category can grow; else empty, so that the size does not depend on them
+     * @param includesSigned whether it also covers the effects that have an earlier sign-off
+     */
+    public record CategorySize(
+            Category category,
+            int effectCount,
+            @Since(4) long[] effectIds,
+            @Since(4) boolean includesSigned) {}
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.record.Ids;
 import java.util.List;
 
 /**
@@ -14,6 +15,15 @@ public record Closure(
 
     public Closure withContent(List<MemberBatch> otherBatches, long otherFirstOffset, long otherEndOffset) {
         return new Closure(repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset);
+    }
+
+    /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */
+    public long findFirstMemberMillis() {
+        return Ids.getTimeMillis(batches.stream()
+                .filter(batch -> batch.size() > 0)
+                .mapToLong(batch -> batch.ids()[0])
+                .min()
+                .orElse(Long.MAX_VALUE));
     }
 
     /** Searches every batch, so bulk users build a hash set instead. */

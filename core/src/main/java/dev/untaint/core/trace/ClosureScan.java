@@ -27,6 +27,21 @@ public record ClosureScan(
         void visit(long offset, ShardInfo shard, RecordView step);
     }
 
+    /** Returns the context for folds without the members, or throws {@link MemoryBudgetException}. */
+    TraceContext createContext() {
+        TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
+        TraceContext context = new TraceContext(job, history, topology);
+        context.endOffset = closure.endOffset();
+        long memberCount =
+                closure.batches().stream().mapToLong(MemberBatch::size).sum();
+        memory.createAllocation().growTo(memberCount * RequestSet.BYTES_PER_ID);
+        for (MemberBatch batch : closure.batches()) {
+            context.members.addReceived(batch);
+            context.members.takePending(batch.size());
+        }
+        return context;
+    }
+
     /** Visits the steps in which {@code members} write, send or emit. Any thread may call. */
     void visitWritingSteps(MemberBatch members, StepVisitor visitor) {
         HistoryReader reader = history.createReader();

@@ -1,11 +1,17 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +23,16 @@ import java.util.function.Consumer;
  * without a closure. It reads all query batches since the first tainted write, and checks them in parallel.
  */
 public final class ExposedQueries {
-    /** A shard buffers reads in about the order of their ids, so none from before the repair follows by this much. */
+    /** Stored batches may be out of order. No read from before the repair follows by this much. */
     private static final long MAX_REORDER_MILLIS = 10_000;
+
+    /** Covers the difference between the clocks of two shards. */
+    private static final long CLOCK_MARGIN_MILLIS = 1_000;
+
+    /** Receives the attempt of a query in one epoch. */
+    public interface AttemptVisitor {
+        void visit(long requestId, int epoch);
+    }
 
     private record ShardBatch(int shardId, StreamRecord.QueryBatch batch) {}
 
@@ -42,21 +56,44 @@ public final class ExposedQueries {
     }
 
     /**
-     * Visits at least one read of each exposed query of a committed or planned closure. Other groups may do so too.
+     * Visits at least one read of each attempt of a query that observed a difference, for a committed or planned closure.
+     * Other groups may do so too. The query is exposed unless {@link #findDiscarded} visits that attempt in any group.
      *
+     * @param flushShards gets the ids of the shards whose reads matter, and has them appended before it returns
      * @param visitor is called on several threads at once
      * @return false if the result may be incomplete, because shards dropped reads or a part of the history has expired
      * @throws MemoryBudgetException if the scan's memory has no room for the search
      */
-    public static boolean find(ClosureScan scan, Consumer<ScanTasks.Results<QueryRead>> visitor) {
+    public static boolean find(
+            ClosureScan scan, Consumer<Set<Integer>> flushShards, Consumer<ScanTasks.Results<QueryRead>> visitor) {
         return scan.closure().firstOffset() >= scan.history().getStartOffset()
-                && new ExposedQueries(scan, visitor).scanBatches();
+                && new ExposedQueries(scan, visitor).scanBatches(flushShards);
     }
 
-    private boolean scanBatches() {
+    /** Visits the attempts before the closure's epoch that reached no client, and whose root call was in this group. */
+    public static void findDiscarded(ClosureScan scan, AttemptVisitor visitor) {
+        History history = scan.history();
+        long fromOffset = history.findFirstOffset(getFirstCorruptionMillis(scan.closure()));
+        for (int epoch = 1; epoch <= scan.closure().epoch(); epoch++) {
+            history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, history.getEndOffset(), stored -> {
+                if (stored.record() instanceof StreamRecord.QueryDiscarded(int nextEpoch, long requestId)) {
+                    visitor.visit(requestId, nextEpoch - 1);
+                }
+                return true;
+            });
+        }
+    }
+
+    /** Returns a time, on any shard's clock, before which {@code closure} has corrupted no value. */
+    public static long getFirstCorruptionMillis(Closure closure) {
+        return closure.findFirstMemberMillis() - CLOCK_MARGIN_MILLIS;
+    }
+
+    private boolean scanBatches(Consumer<Set<Integer>> flushShards) {
         if (openShardIds.isEmpty()) {
             return true;
         }
+        flushShards.accept(Set.copyOf(openShardIds));
         ScanTasks.ChunkBuffer<ShardBatch> batches = scan.tasks().createChunkBuffer(this::checkBatches);
         scan.history()
                 .scanQueryBatches(scan.closure().firstOffset(), scan.history().getEndOffset(), stored -> {
@@ -73,17 +110,24 @@ public final class ExposedQueries {
     private void checkBatches(List<ShardBatch> batches) {
         try (FieldReplay replay = new FieldReplay(fields.context, scan.memory())) {
             visitor.accept(action -> {
-                RequestSet reportedIds = new RequestSet();
-                batches.forEach(batch -> checkBatch(batch, replay, reportedIds, action));
+                Int2ObjectMap<RequestSet> reportedIdsByEpoch = new Int2ObjectArrayMap<>();
+                batches.forEach(batch -> checkBatch(batch, replay, reportedIdsByEpoch, action));
             });
         }
     }
 
-    private void checkBatch(ShardBatch batch, FieldReplay replay, RequestSet reportedIds, Consumer<QueryRead> action) {
+    private void checkBatch(
+            ShardBatch batch,
+            FieldReplay replay,
+            Int2ObjectMap<RequestSet> reportedIdsByEpoch,
+            Consumer<QueryRead> action) {
         for (QueryRead read : decodeReads(batch.batch)) {
             if (read.epoch() >= scan.closure().epoch()) {
                 addRepairedRead(batch.shardId, Ids.getTimeMillis(read.requestId()));
-            } else if (!reportedIds.contains(read.requestId()) && isExposed(batch.shardId, read, replay)) {
+                continue;
+            }
+            RequestSet reportedIds = reportedIdsByEpoch.computeIfAbsent(read.epoch(), _ -> new RequestSet());
+            if (!reportedIds.contains(read.requestId()) && isExposed(batch.shardId, read, replay)) {
                 reportedIds.add(read.requestId());
                 action.accept(read);
             }

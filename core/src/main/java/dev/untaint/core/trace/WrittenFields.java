@@ -5,7 +5,6 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -33,22 +32,11 @@ final class WrittenFields {
 
     /** Throws {@link MemoryBudgetException} if the scan's memory has no room for the fields and the members. */
     WrittenFields(ClosureScan scan) {
-        Closure closure = scan.closure();
-        TraceJob job =
-                new TraceJob(closure.selector(), closure.epoch(), scan.earlierClosures(), 0, Long.MAX_VALUE, true);
-        context = new TraceContext(job, scan.history(), scan.topology());
-        context.endOffset = closure.endOffset();
-        long memberCount =
-                closure.batches().stream().mapToLong(MemberBatch::size).sum();
-        scan.memory().createAllocation().growTo(memberCount * RequestSet.BYTES_PER_ID);
-        for (MemberBatch batch : closure.batches()) {
-            context.members.addReceived(batch);
-            context.members.takePending(batch.size());
-        }
+        context = scan.createContext();
         List<TableWriter> writers = tables.stream()
                 .map(table -> new TableWriter(table, scan.memory().createAllocation()))
                 .toList();
-        scan.tasks().forEachMemberBatch(closure, members -> loadMembers(scan, members, writers));
+        scan.tasks().forEachMemberBatch(scan.closure(), members -> loadMembers(scan, members, writers));
     }
 
     /** Returns null if no member wrote {@code key}. */

@@ -52,7 +52,8 @@ class ClosureReportsTest {
     }
 
     private boolean findExposed(ClosureScan scan) {
-        return ExposedQueries.find(scan, results -> results.forEach(read -> exposedPrincipals.add(read.principal())));
+        return ExposedQueries.find(
+                scan, _ -> {}, results -> results.forEach(read -> exposedPrincipals.add(read.principal())));
     }
 
     private ClosureScan createLimitedScan(long maxBytes) {

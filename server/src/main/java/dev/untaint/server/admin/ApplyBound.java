@@ -35,6 +35,11 @@ record ApplyBound(
         long reviewed = reviewedRequests != null
                 ? reviewedRequests
                 : Objects.requireNonNull(plan).counts().taintedRequests();
+        return addMargin(reviewed, marginPercent);
+    }
+
+    /** Returns the bound for {@code reviewed} requests. A null {@code marginPercent} is the default margin. */
+    static long addMargin(long reviewed, @Nullable Double marginPercent) {
         double margin = marginPercent == null
                 ? Math.max(DEFAULT_MIN_MARGIN_REQUESTS, reviewed * DEFAULT_MARGIN_PERCENT / 100)
                 : reviewed * marginPercent / 100;

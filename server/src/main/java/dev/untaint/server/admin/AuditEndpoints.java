@@ -23,36 +23,56 @@ final class AuditEndpoints {
     private static final List<String> COLUMNS =
             List.of("sequence", "time", "actor", "action", "target", "details", "outcome");
 
-    private record Export(String actor, long repairId, String list) {}
+    private record Export(String actor, String target, String list) {}
 
     private final LocalReplicas local;
     private final Routing routing;
+    private final LeaderClient leaders;
 
     AuditEndpoints(AdminServices services) {
         local = services.local();
         routing = services.routing();
+        leaders = services.leaders();
     }
 
     void register(RoutesConfig routes) {
         routes.get("/v1/audit", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listEntries));
         routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
+        routes.before("/v1/history", context -> recordClusterExport(context, "history"));
+        for (String list : List.of("requests", "key-history")) {
+            routes.before("/v1/" + list, context -> {
+                if (!Lists.isPaged(context)) {
+                    recordClusterExport(context, list);
+                }
+            });
+        }
+    }
+
+    private void recordClusterExport(Context context, String list) throws IOException {
+        if (!Routing.isGroupCall(context)) {
+            recordExport(
+                    leaders,
+                    context,
+                    "cluster",
+                    context.queryString() == null ? list : list + "?" + context.queryString());
+        }
     }
 
     /** Records that the caller of {@code context} exports a list of a repair. */
     static void recordExport(LeaderClient leaders, Context context, long repairId, String list) throws IOException {
-        Export export = new Export(AccessControl.getIdentity(context).name(), repairId, list);
+        recordExport(leaders, context, "repair " + repairId, list);
+    }
+
+    private static void recordExport(LeaderClient leaders, Context context, String target, String list)
+            throws IOException {
+        Export export = new Export(AccessControl.getIdentity(context).name(), target, list);
         leaders.call(LeaderClient.COORDINATOR, "POST", EXPORTS_PATH, export, LeaderClient.LONG_TIMEOUT)
                 .close();
     }
 
     private void appendExport(Context context) {
         Export export = Json.readBody(context, Export.class);
-        local.submitAs(
-                export.actor,
-                AuditEntry.EXPORT,
-                "repair " + export.repairId,
-                export.list,
-                new MetadataCommand.Barrier());
+        local.submitAs(export.actor, AuditEntry.EXPORT, export.target, export.list, new MetadataCommand.Barrier());
         Json.respond(context, Map.of());
     }
 

@@ -99,7 +99,9 @@ final class ChangeRows {
 
     void addViolation(ShardInfo shard, @Nullable String key, String rule) {
         if (kinds.contains(Kind.VIOLATION)) {
-            writer.addRow(Category.of(Kind.VIOLATION), createKeyRow(shard, key).put("rule", rule));
+            writer.addRow(
+                    Category.of(key == null ? Kind.UNEVALUATED_RULES : Kind.VIOLATION),
+                    createKeyRow(shard, key).put("rule", rule));
         }
     }
 
@@ -156,8 +158,9 @@ final class ChangeRows {
         }
     }
 
-    private void addEffect(ShardInfo shard, FeedItem.MemberEffect effect, Enum<?> state) {
-        String status = Json.formatConstant(state);
+    /** A null {@code state} differs from {@code unknown}, which says that the effect was attempted. */
+    private void addEffect(ShardInfo shard, FeedItem.MemberEffect effect, @Nullable Enum<?> state) {
+        String status = state == null ? "not_evaluated" : Json.formatConstant(state);
         writer.addRow(
                 Category.of(Kind.EFFECT, shard.service(), effect.type(), status),
                 Json.createObject()

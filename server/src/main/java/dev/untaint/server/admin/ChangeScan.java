@@ -68,8 +68,9 @@ final class ChangeScan {
         ChangeRows rows = new ChangeRows(shards, kinds, sink);
         silentShards.stream()
                 .sorted(Comparator.comparingInt(ShardInfo::id))
-                .forEach(shard ->
-                        rows.addViolation(shard, null, "not evaluated: shard " + shard.getName() + " did not answer"));
+                .forEach(
+                        shard -> rows.addViolation(shard, null, "not evaluated: " + ReportGaps.describeSilence(shard)));
+        silentShards.forEach(shard -> sink.accept(ReportGaps.createSilent(shard)));
         topFields.forEach(rows::addTopField);
         rows.finish();
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The changed fields, the effects and the broken rules of a repair. */
 record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summary summary) {
@@ -22,14 +23,15 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
             List<ChangeScan.TopField> topFields,
             long violations) {}
 
-    static ChangesSection build(GroupCalls groups, long repairId, Callable<RowFile> files) throws Exception {
+    static ChangesSection build(RowBlock.Source blocks, Callable<RowFile> files) throws Exception {
         RowFile changes = files.call();
         RowFile effects = files.call();
         RowFile violations = files.call();
         Map<String, Long> fieldCounts = new TreeMap<>();
         Map<SignOff.Category, Long> effectCounts = new TreeMap<>(Worklist.CATEGORY_ORDER);
         List<ChangeScan.TopField> topFields = new ArrayList<>();
-        groups.mergeBlocks(repairId, "preview").forEachBlock(block -> {
+        AtomicLong violationCount = new AtomicLong();
+        blocks.forEachBlock(block -> {
             switch (block.getKind()) {
                 case CHANGE -> {
                     block.forEachLine(changes::append);
@@ -40,7 +42,11 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
                     var category = new SignOff.Category(block.getLabel(0), block.getLabel(1), block.getLabel(2));
                     effectCounts.merge(category, (long) block.rowCount(), Long::sum);
                 }
-                case VIOLATION -> block.forEachLine(violations::append);
+                case VIOLATION -> {
+                    block.forEachLine(violations::append);
+                    violationCount.addAndGet(block.rowCount());
+                }
+                case UNEVALUATED_RULES -> block.forEachLine(violations::append);
                 case TOP_FIELD ->
                     block.forEachLine(line -> topFields.add(Json.MAPPER.readValue(line, ChangeScan.TopField.class)));
                 default -> throw new IllegalStateException("unexpected block of kind " + block.getKind());
@@ -65,7 +71,7 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Summ
                         .sorted(ChangeScan.TopField.ORDER)
                         .limit(ChangeScan.TOP_FIELD_COUNT)
                         .toList(),
-                violations.getRowCount());
+                violationCount.get());
         return new ChangesSection(changes, effects, violations, summary);
     }
 }

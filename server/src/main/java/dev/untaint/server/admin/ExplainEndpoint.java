@@ -2,18 +2,21 @@ package dev.untaint.server.admin;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.LinkSearch;
+import dev.untaint.core.trace.ReportMemory;
+import dev.untaint.core.trace.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.HistoryJson;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.RequestRows;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -21,13 +24,19 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Explains why a repair concerns a request or a field. The closure has each member's cause, which gives the chain of
- * requests, and the requests' steps give the write and the read of each link.
+ * requests, and each group's {@link LinkSearch} gives the write and the read of each link.
  */
 final class ExplainEndpoint {
     private static final int MAX_LINKS = 100;
+    private static final String LINKS_PART = "links";
 
     /** Each request is followed by its cause. {@code nextRequestId} is the last one's, or null if that is marked. */
-    private record Chain(List<String> requestIds, @Nullable String nextRequestId) {}
+    private record Chain(List<String> requestIds, @Nullable String nextRequestId) {
+        List<String> listIdsWithNext() {
+            return Stream.concat(requestIds.stream(), Stream.ofNullable(nextRequestId))
+                    .toList();
+        }
+    }
 
     private record Link(
             ObjectNode request,
@@ -39,25 +48,8 @@ final class ExplainEndpoint {
 
     private record Explanation(@Nullable String nextRequestId, List<Link> chain) {}
 
-    /** One op of a step. */
-    private record Access(String service, String key, long position, JsonNode op) {
-        String getField() {
-            return Json.getText(op, "field");
-        }
-
-        boolean isWrite() {
-            return op.has("before");
-        }
-
-        /** Returns whether this op saw the field after {@code write} on its key. An add sees whether it applies. */
-        boolean observes(Access write) {
-            String name = Json.getText(op, "op");
-            boolean observing = name.equals("get_all")
-                    || (List.of("get", "at_least", "add").contains(name)
-                            && getField().equals(write.getField()));
-            return observing && position > write.position;
-        }
-    }
+    /** What one group has found for the link from {@code requestId} to its cause. */
+    private record Candidate(String requestId, LinkSearch.Evidence evidence, Via via) {}
 
     private final AdminServices services;
     private final Lookups lookups;
@@ -71,6 +63,9 @@ final class ExplainEndpoint {
         routes.get(
                 "/v1/repairs/{id}/explain",
                 services.routing().byGroup(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain));
+        routes.post(
+                AccessControl.INTERNAL_PATH + "repairs/{id}/" + LINKS_PART,
+                services.routing().onGroup(this::listCandidates));
     }
 
     private void explain(Context context) throws Exception {
@@ -83,10 +78,14 @@ final class ExplainEndpoint {
         String target = "/v1/repairs/" + repairId + "/explain?"
                 + Parameters.copy(context, List.of("request_id", "service", "key", "field"));
         Chain chain = services.groups().get(group, target, Chain.class, LeaderClient.LONG_TIMEOUT);
-        List<String> ids = Stream.concat(chain.requestIds.stream(), Stream.ofNullable(chain.nextRequestId))
-                .toList();
+        List<String> ids = chain.listIdsWithNext();
         Map<String, ObjectNode> requests = lookups.describeRequests(ids, false);
-        Map<String, List<Access>> accesses = readAccesses(ids);
+        List<Candidate> candidates = new ArrayList<>();
+        services.groups()
+                .interleave(
+                        GroupReportEndpoints.getPath(repairId, LINKS_PART),
+                        chain,
+                        row -> candidates.add(Json.MAPPER.treeToValue(row, Candidate.class)));
         List<Link> links = new ArrayList<>();
         for (int index = 0; index < chain.requestIds.size(); index++) {
             String id = ids.get(index);
@@ -95,51 +94,67 @@ final class ExplainEndpoint {
             if (cause == null || cause.equals(Json.getText(request, "parent_request_id"))) {
                 links.add(new Link(request, cause == null ? "marked" : "sent", cause, null));
             } else {
-                links.add(new Link(
-                        request,
-                        "read",
-                        cause,
-                        findVia(accesses.getOrDefault(id, List.of()), accesses.getOrDefault(cause, List.of()))));
+                links.add(new Link(request, "read", cause, findVia(id, candidates)));
             }
         }
         Json.respond(context, new Explanation(chain.nextRequestId, links));
     }
 
-    private Map<String, List<Access>> readAccesses(List<String> requestIds) throws InterruptedException {
-        Map<String, List<Access>> accesses = new HashMap<>();
-        lookups.forEachStep(requestIds, step -> {
-            for (JsonNode op : step.path("ops")) {
-                accesses.computeIfAbsent(Json.getText(step, "request_id"), _ -> new ArrayList<>())
-                        .add(new Access(
-                                Json.getText(step, "service"),
-                                Json.getText(step, "key"),
-                                step.path("position").asLong(),
-                                op));
-            }
-        });
-        return accesses;
+    /** Returns null if the records are missing, or if they do not decide between two fields. */
+    private static @Nullable Via findVia(String requestId, List<Candidate> candidates) {
+        List<Candidate> ranked = candidates.stream()
+                .filter(candidate -> candidate.requestId.equals(requestId))
+                .sorted(Comparator.comparing(Candidate::evidence)
+                        .thenComparing(candidate -> candidate.via.service)
+                        .thenComparing(candidate -> candidate.via.key))
+                .toList();
+        if (ranked.isEmpty()) {
+            return null;
+        }
+        Candidate best = ranked.getFirst();
+        return best.evidence.isProof() || ranked.size() == 1 || ranked.get(1).evidence != best.evidence
+                ? best.via
+                : null;
     }
 
-    /** Prefers a read to an add, and then the write that is closest before it. Null if the records are missing. */
-    private static @Nullable Via findVia(List<Access> reader, List<Access> writer) {
-        Map<List<String>, List<Access>> writesByKey = writer.stream()
-                .filter(Access::isWrite)
-                .collect(Collectors.groupingBy(write -> List.of(write.service, write.key)));
-        for (Access read :
-                reader.stream().sorted(Comparator.comparing(Access::isWrite)).toList()) {
-            Access write = writesByKey.getOrDefault(List.of(read.service, read.key), List.of()).stream()
-                    .filter(read::observes)
-                    .reduce((_, later) -> later)
-                    .orElse(null);
-            if (write != null) {
-                return new Via(read.service, read.key, write.getField(), read.op, write.op);
-            }
+    private void listCandidates(Context context) throws Exception {
+        List<String> ids = Json.readBody(context, Chain.class).listIdsWithNext();
+        GroupClosure source = readReplayable(context);
+        try (ReportMemory memory = services.createReportMemory()) {
+            LinkSearch search = new LinkSearch(source.createScan(new ScanTasks(null), memory));
+            context.res().flushBuffer(); // The caller tries another replica if the headers are late.
+            Lists.stream(context, List.of(), sink -> {
+                for (int index = 0; index + 1 < ids.size(); index++) {
+                    String id = ids.get(index);
+                    for (LinkSearch.Link link :
+                            search.findLinks(Ids.parseRequestId(id), Ids.parseRequestId(ids.get(index + 1)))) {
+                        sink.accept(Json.MAPPER.valueToTree(new Candidate(id, link.evidence(), createVia(link))));
+                    }
+                }
+            });
         }
-        return null;
+    }
+
+    private Via createVia(LinkSearch.Link link) {
+        return new Via(
+                link.shard().service(),
+                link.key(),
+                link.write().field(),
+                HistoryJson.describeOp(services.getTopology(), link.read()),
+                HistoryJson.describeOp(services.getTopology(), link.write()));
+    }
+
+    private GroupClosure readReplayable(Context context) {
+        GroupClosure source = GroupClosure.read(services, context);
+        if (!source.isReplayable()) {
+            throw ApiException.createExpired(
+                    GroupClosure.describeExpiry(source.closure().repairId()));
+        }
+        return source;
     }
 
     private void findChain(Context context) {
-        GroupClosure source = GroupClosure.read(services, context);
+        GroupClosure source = readReplayable(context);
         String requestText = context.queryParam("request_id");
         long id = requestText != null ? Parameters.parseRequestId(requestText) : findLastWriter(context, source);
         if (source.findCause(id) < 0) {

@@ -2,40 +2,40 @@ package dev.untaint.server.admin;
 
 import dev.untaint.core.trace.BudgetedIdSet;
 import dev.untaint.core.trace.ReportMemory;
-import java.util.List;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
-/** The exposed queries of all log groups, each once. The groups may report a query several times. */
+/** The exposed queries from the {@link ExposedScan} of every group, each once. */
 final class ExposedList {
-    private final GroupCalls groups;
-    private final long repairId;
-    private boolean incomplete;
+    private ExposedList() {}
 
-    private ExposedList(GroupCalls groups, long repairId, boolean incomplete) {
-        this.groups = groups;
-        this.repairId = repairId;
-        this.incomplete = incomplete;
-    }
-
-    /** Has the shards flush their query records first. */
-    static ExposedList prepare(GroupCalls groups, long repairId) throws InterruptedException {
-        List<Boolean> gaps = groups.getFromAll(
-                GroupReportEndpoints.getPath(repairId, "query-gaps"), Boolean.class, LeaderClient.LONG_TIMEOUT);
-        return new ExposedList(groups, repairId, gaps.contains(true));
-    }
-
-    /** Returns whether rows may be missing. Reading the rows can still reveal that they are. */
-    boolean isIncomplete() {
-        return incomplete;
-    }
-
-    /** Passes the JSON of each row to {@code sink}. */
-    void forEachLine(ReportMemory memory, Consumer<byte[]> sink) throws Exception {
+    /**
+     * Passes the JSON of each row to {@code sink}. It reads {@code blocks} twice, since the group that knows that an
+     * attempt was discarded need not be the one that has its reads.
+     */
+    static void forEachLine(SpooledBlocks blocks, ReportMemory memory, Consumer<byte[]> sink) throws IOException {
+        Map<String, BudgetedIdSet> discardedIdsByEpoch = new HashMap<>();
         try (BudgetedIdSet listedIds = new BudgetedIdSet(memory)) {
-            groups.mergeBlocks(repairId, "exposed").forEachBlock(block -> {
-                incomplete |= block.getKind() == RowBlock.Kind.INCOMPLETE;
-                block.forEachLine(index -> listedIds.add(block.requestIds()[index]), sink);
+            blocks.forEachBlock(block -> {
+                if (block.getKind() == RowBlock.Kind.DISCARDED) {
+                    BudgetedIdSet ids =
+                            discardedIdsByEpoch.computeIfAbsent(block.getLabel(0), _ -> new BudgetedIdSet(memory));
+                    Arrays.stream(block.requestIds()).forEach(ids::add);
+                }
             });
+            blocks.forEachBlock(block -> {
+                BudgetedIdSet discardedIds = discardedIdsByEpoch.get(block.getLabel(0));
+                long[] ids = block.requestIds();
+                block.forEachLine(
+                        index -> (discardedIds == null || !discardedIds.contains(ids[index]))
+                                && listedIds.add(ids[index]),
+                        sink);
+            });
+        } finally {
+            discardedIdsByEpoch.values().forEach(BudgetedIdSet::close);
         }
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
@@ -100,8 +101,7 @@ final class GroupCalls {
         });
     }
 
-    /** Passes the blocks of one group's {@code part} of a report to {@code sink}. */
-    void forEachBlock(int group, long repairId, String part, Consumer<RowBlock> sink) throws IOException {
+    private void forEachBlock(int group, long repairId, String part, Consumer<RowBlock> sink) throws IOException {
         String target = Routing.addGroup(GroupReportEndpoints.getBlocksPath(repairId, part), group);
         try (InputStream body = leaders.get(group, target, LeaderClient.LONG_TIMEOUT)) {
             RowBlock.readAll(body, sink);
@@ -110,10 +110,17 @@ final class GroupCalls {
 
     /** Returns the blocks of the {@code part} of all groups, in any order. */
     RowBlock.Source mergeBlocks(long repairId, String part) {
+        return mergeBlocks(repairId, part, _ -> true);
+    }
+
+    /** The same for the groups that {@code isSelected} accepts. */
+    RowBlock.Source mergeBlocks(long repairId, String part, IntPredicate isSelected) {
         return sink -> {
             Consumer<RowBlock> sharedSink = synchronize(sink);
             callAll(group -> {
-                forEachBlock(group, repairId, part, sharedSink);
+                if (isSelected.test(group)) {
+                    forEachBlock(group, repairId, part, sharedSink);
+                }
                 return group;
             });
         };

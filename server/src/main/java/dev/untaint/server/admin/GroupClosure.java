@@ -13,7 +13,6 @@ import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.core.trace.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
 import io.javalin.http.Context;
-import io.javalin.http.HttpStatus;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -21,6 +20,7 @@ import java.util.function.BiConsumer;
  * A repair's closure with the history of this node's log group. It holds only immutable data, so any thread may use it.
  *
  * @param earlierClosures the committed repairs before it, in epoch order
+ * @param repairOffset the offset from which the shards wrote their records for a committed repair
  */
 record GroupClosure(
         int group,
@@ -28,18 +28,22 @@ record GroupClosure(
         History history,
         Closure closure,
         List<Closure> earlierClosures,
-        boolean committed) {
+        boolean committed,
+        long repairOffset) {
     /** Reads the closure of the call's repair, or throws why this node cannot serve it. */
     static GroupClosure read(AdminServices services, Context context) {
         long repairId = RepairEndpoints.getRepairId(context);
         return services.local().readGroup(group -> {
             Closure closure = group.findClosure(repairId);
             boolean committed = group.hasCommitted(repairId);
-            if (committed
-                    && (closure == null
-                            || closure.endOffset() < group.getHistory().getStartOffset())) {
-                throw new ApiException(
-                        HttpStatus.GONE, "expired", "the records of repair " + repairId + " have expired");
+            // Not the end offset of closure, which a later copy of a stream moves past those records.
+            long repairOffset = group.getSavedClosures().stream()
+                    .filter(saved -> saved.repairId() == repairId)
+                    .mapToLong(Closure::endOffset)
+                    .findAny()
+                    .orElse(-1);
+            if (committed && repairOffset < group.getHistory().getStartOffset()) {
+                throw ApiException.createExpired(describeExpiry(repairId));
             }
             if (closure == null) {
                 throw ApiException.createUnavailable("the closure of repair " + repairId + " is being traced");
@@ -50,8 +54,24 @@ record GroupClosure(
                     group.getHistory(),
                     closure,
                     group.getClosuresBefore(closure.epoch()),
-                    committed);
+                    committed,
+                    repairOffset);
         });
+    }
+
+    static String describeExpiry(long repairId) {
+        return "the records of repair " + repairId + " have expired";
+    }
+
+    /** A scan skips the records that expire while it runs, so ask this afterwards. */
+    boolean hasExpired() {
+        return committed && repairOffset < history.getStartOffset();
+    }
+
+    /** Returns whether the history still has every step of the members. Ask this after a scan too. */
+    boolean hasAllMemberSteps() {
+        long firstMemberMillis = closure.findFirstMemberMillis();
+        return history.getStartOffset() == 0 || history.findFirstOffset(firstMemberMillis) > 0;
     }
 
     /** Returns whether the history still has every write of the members, which a replay needs. */

@@ -1,11 +1,11 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.StreamState;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.ClosureScan;
-import dev.untaint.core.trace.ExposedQueries;
 import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.core.trace.ScanTasks;
@@ -13,13 +13,11 @@ import dev.untaint.server.admin.RowBlock.Category;
 import dev.untaint.server.admin.RowBlock.Kind;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
-import dev.untaint.server.replica.ShardInspections;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,8 +29,8 @@ final class GroupReportEndpoints {
     private static final String PATH = AccessControl.INTERNAL_PATH + "repairs/";
     private static final String BLOCKS_PREFIX = "blocks/";
 
-    /** Covers the difference between the clocks of two shards. */
-    private static final long CLOCK_MARGIN_MILLIS = 1_000;
+    /** Lists the names of a group's shards that answer a question now. */
+    static final String ANSWERING_SHARDS_PATH = AccessControl.INTERNAL_PATH + "answering-shards";
 
     /** Writes the rows of one part. Any thread may call {@code sink}. */
     private interface Part {
@@ -63,8 +61,8 @@ final class GroupReportEndpoints {
                 routes, "preview", _ -> true, listChanges(Kind.CHANGE, Kind.EFFECT, Kind.VIOLATION, Kind.TOP_FIELD));
         registerPart(routes, "members", _ -> true, listMembers(false));
         registerPart(routes, "undone", _ -> true, listMembers(true));
-        registerPart(routes, "exposed", _ -> true, (_, scan, sink) -> listExposed(scan, sink));
-        routes.get(PATH + "{id}/query-gaps", services.routing().onGroup(this::checkQueryGaps));
+        registerPart(routes, "exposed", _ -> true, (_, scan, sink) -> new ExposedScan(services, scan, sink).run());
+        routes.get(ANSWERING_SHARDS_PATH, services.routing().onGroup(this::listAnsweringShards));
     }
 
     private void registerPart(RoutesConfig routes, String name, Predicate<GroupClosure> isScan, Part part) {
@@ -90,6 +88,11 @@ final class GroupReportEndpoints {
         Consumer<byte[]> output = GroupCalls.synchronize(bytes -> Lists.writeBytes(body, bytes));
         try (ReportMemory memory = services.createReportMemory()) {
             part.produce(source, source.createScan(tasks, memory), block -> output.accept(block.encode()));
+            if (source.hasExpired()) {
+                String message = GroupClosure.describeExpiry(source.closure().repairId());
+                output.accept(
+                        RowBlock.createEmpty(Category.of(Kind.EXPIRED, message)).encode());
+            }
         } catch (MemoryBudgetException error) {
             String message = "log group " + source.group() + ": " + error.getMessage();
             output.accept(
@@ -128,49 +131,32 @@ final class GroupReportEndpoints {
     }
 
     private static Part listMembers(boolean undoneOnly) {
-        return (source, scan, sink) -> new MemberScan(source.group(), scan, undoneOnly, sink).run();
-    }
-
-    private static void listExposed(ClosureScan scan, Consumer<RowBlock> sink) {
-        boolean complete = ExposedQueries.find(scan, reads -> {
-            RowBlockWriter writer = new RowBlockWriter(sink);
-            reads.forEach(read -> writer.addRequest(
-                    Category.of(Kind.EXPOSED),
-                    read.requestId(),
-                    createRequestRow(read.requestId())
-                            .put("principal", read.principal())
-                            .put("time", Json.formatTime(Ids.getTimeMillis(read.requestId())))));
-            writer.flush();
-        });
-        if (!complete) {
-            sink.accept(RowBlock.createEmpty(Category.of(Kind.INCOMPLETE)));
-        }
+        return (source, scan, sink) -> {
+            new MemberScan(source.group(), scan, undoneOnly, sink).run();
+            if (!source.hasAllMemberSteps()) {
+                sink.accept(ReportGaps.createPermanent(
+                        "records of the oldest requests have expired in log group " + source.group()));
+            }
+        };
     }
 
     private static ObjectNode createRequestRow(long requestId) {
         return Json.createObject().put("request_id", Ids.formatRequestId(requestId));
     }
 
-    /** Has the shards flush their query records, and answers whether any may be missing. */
-    private void checkQueryGaps(Context context) {
-        GroupClosure source = GroupClosure.read(services, context);
-        boolean silentOrLossy =
+    private void listAnsweringShards(Context context) {
+        List<Integer> liveIds = services.local()
+                .selectLiveShards(services.local().readGroup(LogGroup::getStreams).stream()
+                        .map(StreamState::shardId)
+                        .toList());
+        Json.respond(
+                context,
                 services
                         .replicas()
                         .getInspections()
-                        .inspectGroup(true, ShardInspections.FLUSH_TIMEOUT)
-                        .values()
+                        .selectAnswering(liveIds, false, LeaderClient.SHORT_TIMEOUT)
                         .stream()
-                        .anyMatch(answer -> answer.isEmpty()
-                                || answer.orElseThrow().counters().lostQueryReads() > 0);
-        // No value is corrupted before the first member has its id.
-        long firstMemberMillis = source.closure().batches().stream()
-                .flatMapToLong(batch -> Arrays.stream(batch.ids()))
-                .map(Ids::getTimeMillis)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        boolean crashed = services.local().readGroup(LogGroup::getStreams).stream()
-                .anyMatch(stream -> stream.lastCrashMillis() + CLOCK_MARGIN_MILLIS >= firstMemberMillis);
-        Json.respond(context, !source.isReplayable() || silentOrLossy || crashed);
+                        .map(shardId -> services.getTopology().getShard(shardId).getName())
+                        .toList());
     }
 }

@@ -12,6 +12,7 @@ import dev.untaint.core.group.LogGroup;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.http.Context;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -169,6 +170,12 @@ final class LocalReplicas {
             });
         });
         return call(result -> result.complete(read.apply(group)));
+    }
+
+    /** Returns those of this group's {@code shardIds} that may hold a lease, or throws 503. */
+    List<Integer> selectLiveShards(Collection<Integer> shardIds) {
+        return readGroup(group ->
+                shardIds.stream().filter(shardId -> !group.isShardDown(shardId)).toList());
     }
 
     private Coordinator getLeadingCoordinator() {

@@ -34,6 +34,9 @@ final class RepairEndpoints {
             boolean apply,
             @Nullable String idempotencyKey) {}
 
+    /** With {@code onlyIfPlanned}, a repair that someone has applied meanwhile is not cancelled. */
+    private record CancelRequest(boolean onlyIfPlanned) {}
+
     private record SelectionRequest(@Nullable SelectorJson selector) {}
 
     private final LeaderClient leaders;
@@ -125,19 +128,37 @@ final class RepairEndpoints {
                 context.bodyAsBytes().length == 0 ? ApplyBound.NONE : Json.readBody(context, ApplyBound.class);
         Repair repair = findStatus(context).repair();
         long maxTainted = bound.computeMaxTaintedRequests(repair);
+        requireWithinBound(repair, maxTainted);
         local.submit(
                 context,
                 "repair.apply",
                 "repair " + repair.id(),
                 maxTainted == Long.MAX_VALUE ? "unbounded" : "at most " + maxTainted + " tainted requests",
                 new MetadataCommand.Apply(repair.id(), maxTainted));
-        respondWithStatus(context, findStatus(context));
+        RepairStatus status = findStatus(context);
+        requireWithinBound(status.repair(), maxTainted);
+        respondWithStatus(context, status);
+    }
+
+    /** Only the first apply sets the bound, so a later one with a lower bound must not look accepted. */
+    private static void requireWithinBound(Repair repair, long maxTainted) {
+        Repair.Committed commit = repair.findCommit();
+        if (commit != null && commit.counts().taintedRequests() > maxTainted) {
+            throw ApiException.createStaleReview("repair " + repair.id() + " has already committed, with "
+                    + commit.counts().taintedRequests() + " requests");
+        } else if (repair.state() instanceof Repair.Queued queued && queued.maxTaintedRequests() > maxTainted) {
+            throw ApiException.createStaleReview("repair " + repair.id()
+                    + " is already being applied, with a bound above " + maxTainted + " requests");
+        }
     }
 
     private void cancelRepair(Context context) {
         long id = getRepairId(context);
+        boolean onlyIfPlanned =
+                context.bodyAsBytes().length > 0 && Json.readBody(context, CancelRequest.class).onlyIfPlanned;
         String reason = "cancelled by " + AccessControl.getIdentity(context).name();
-        local.submit(context, "repair.cancel", "repair " + id, "", new MetadataCommand.Cancel(id, reason));
+        local.submit(
+                context, "repair.cancel", "repair " + id, "", new MetadataCommand.Cancel(id, reason, onlyIfPlanned));
         respondWithStatus(context, findStatus(context));
     }
 
@@ -198,7 +219,16 @@ final class RepairEndpoints {
     private void getReplicaStatus(Context context) {
         RepairStatus status = local.findFollowerStatus(getRepairId(context))
                 .orElseThrow(() -> ApiException.createUnavailable("this node does not know the repair"));
-        respondWithStatus(context, status.withBlockedOn(List.of(Coordinator.METADATA_GROUP_NAME)));
+        Json.respond(
+                context,
+                RepairStatusJson.create(
+                                status.withBlockedOn(List.of(Coordinator.METADATA_GROUP_NAME)),
+                                local.getClusterTimeMillis(),
+                                List.of(
+                                        "the metadata group did not answer, so this state and its counts may be outdated"))
+                        .putPOJO(
+                                "progress",
+                                Json.createObject().putNull("fraction").putNull("remaining_seconds")));
     }
 
     private void respondWithStatus(Context context, RepairStatus status) {

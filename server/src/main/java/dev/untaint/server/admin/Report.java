@@ -1,67 +1,66 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What the coordinator has computed about one repair, either as a plan or once it is done. Thread-safe. */
+/** What the coordinator has computed about one repair, either as a plan or once it has committed. Thread-safe. */
 final class Report implements AutoCloseable {
     /** A call waits this long for a section, so that a small report needs no polling. */
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
 
-    /** Blocks until the groups can serve the repair's lists. */
-    interface Precondition {
-        void await() throws InterruptedException;
+    /** A list or a section, with what it may lack. */
+    record Result<T>(T value, ReportGaps gaps) {}
+
+    /**
+     * What a report describes. A plan's closure changes when another repair commits.
+     *
+     * @param epoch the repair's, or for a plan the one that it would get
+     */
+    record Subject(long repairId, boolean committed, int epoch) {}
+
+    private interface SectionBuilder<T> {
+        T build(RowBlock.Source blocks, Callable<RowFile> files, ReportMemory memory) throws Exception;
     }
 
-    private record ExposedSummary(long total, boolean incomplete) {}
-
-    private record ExposedSection(RowFile rows, ExposedSummary summary) {}
-
-    private record SectionFactory(Path directory, MemoryBudget budget, Precondition precondition) {
-        <T> ReportSection<T> create(ReportSection.Builder<T> builder) {
-            return new ReportSection<>(directory, budget, (files, memory) -> {
-                precondition.await();
-                return builder.build(files, memory);
-            });
-        }
-    }
-
-    private final boolean committed;
+    private final Subject subject;
     private final long createdMillis;
-    private final ReportSection<RequestsSection> requests;
-    private final ReportSection<ChangesSection> changes;
-    private final ReportSection<ExposedSection> exposed;
+    private final ReportSources sources;
+    private final ReportSection<Result<RequestsSection>> requests;
+    private final ReportSection<Result<ChangesSection>> changes;
+    private final ReportSection<Result<RowFile>> exposed;
     private final ReportSection<Worklist> worklist;
     private List<Object> worklistVersion = List.of();
-    private boolean worklistServed = true;
 
-    Report(
-            GroupCalls groups,
-            Path directory,
-            MemoryBudget budget,
-            long repairId,
-            boolean committed,
-            long createdMillis,
-            Precondition precondition) {
-        this.committed = committed;
+    Report(Subject subject, long createdMillis, ReportSources sources) {
+        this.subject = subject;
         this.createdMillis = createdMillis;
-        SectionFactory sections = new SectionFactory(directory, budget, precondition);
-        requests = sections.create((files, memory) -> RequestsSection.build(groups, repairId, files.call(), memory));
-        changes = sections.create((files, _) -> ChangesSection.build(groups, repairId, files));
-        exposed = sections.create((files, memory) -> buildExposed(groups, repairId, files.call(), memory));
-        worklist = sections.create((files, memory) -> Worklist.build(groups, repairId, files.call(), memory));
+        this.sources = sources;
+        requests = createSection(
+                "members", (blocks, files, memory) -> RequestsSection.build(blocks, files.call(), memory));
+        changes = createSection("preview", (blocks, files, _) -> ChangesSection.build(blocks, files));
+        exposed = createSection("exposed", this::buildExposed);
+        worklist = new ReportSection<>(
+                sources.directory(),
+                sources.budget(),
+                (files, memory) -> Worklist.build(sources.groups(), subject.repairId, files.call(), memory));
     }
 
-    boolean isCommitted() {
-        return committed;
+    Subject getSubject() {
+        return subject;
+    }
+
+    /** Returns the time that identifies this computation of the report. */
+    String formatCreationTime() {
+        return Json.formatTime(createdMillis);
     }
 
     boolean isRunning() {
@@ -69,34 +68,54 @@ final class Report implements AutoCloseable {
     }
 
     /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
-    RowFile getRows(RepairList list) throws InterruptedException {
+    Result<RowFile> getRows(RepairList list) throws InterruptedException {
         return switch (list) {
-            case REQUESTS -> requests.getResult(POLL_TIMEOUT).rows();
-            case CHANGES -> changes.getResult(POLL_TIMEOUT).changes();
-            case EFFECTS -> changes.getResult(POLL_TIMEOUT).effects();
-            case VIOLATIONS -> changes.getResult(POLL_TIMEOUT).violations();
-            case EXPOSED -> exposed.getResult(POLL_TIMEOUT).rows();
+            case REQUESTS -> {
+                Result<RequestsSection> section = requests.getResult(POLL_TIMEOUT);
+                yield new Result<>(section.value.rows(), section.gaps);
+            }
+            case CHANGES -> getChangeRows(ChangesSection::changes, !subject.committed);
+            case EFFECTS -> getChangeRows(ChangesSection::effects, !subject.committed);
+            case VIOLATIONS -> getChangeRows(ChangesSection::violations, true);
+            case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
             case UNDONE, TIMED_OUT ->
                 throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
         };
     }
 
+    private Result<RowFile> getChangeRows(Function<ChangesSection, RowFile> getFile, boolean needsShards)
+            throws InterruptedException {
+        Result<ChangesSection> section = changes.getResult(POLL_TIMEOUT);
+        return new Result<>(getFile.apply(section.value), needsShards ? section.gaps : new ReportGaps());
+    }
+
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
     Worklist getWorklist(List<Object> version) throws InterruptedException {
         discardOutdatedWorklist(version);
-        Worklist result = worklist.getResult(POLL_TIMEOUT);
-        synchronized (this) {
-            worklistServed = true;
-        }
-        return result;
+        return worklist.getResult(POLL_TIMEOUT);
     }
 
     /** Each computation is served at least once, so a running resubmission cannot starve the callers. */
     private synchronized void discardOutdatedWorklist(List<Object> version) {
-        if (worklistServed && !worklist.isRunning() && !version.equals(worklistVersion)) {
+        Worklist served = worklist.findServedResult();
+        if (served != null && !version.equals(worklistVersion)) {
+            worklist.discardResult(served);
+        }
+        if (!worklist.hasStarted()) {
             worklistVersion = version;
-            worklistServed = false;
-            worklist.discardResult();
+        }
+    }
+
+    /** Has each section computed again that lacks the answer of a shard which answers now. */
+    void retrySilentShards() throws InterruptedException {
+        retrySilentShards(changes);
+        retrySilentShards(exposed);
+    }
+
+    private <T> void retrySilentShards(ReportSection<Result<T>> section) throws InterruptedException {
+        Result<T> served = section.findServedResult();
+        if (served != null && sources.isAnyAnswering(served.gaps.getSilentShardNames())) {
+            section.discardResult(served);
         }
     }
 
@@ -105,19 +124,18 @@ final class Report implements AutoCloseable {
         ObjectNode json = Json.createObject()
                 .put("ready", false)
                 .putNull("error")
-                .put("as_of", Json.formatTime(createdMillis))
-                .put("committed", committed)
+                .put("as_of", formatCreationTime())
+                .put("committed", subject.committed)
                 .putNull("requests")
                 .putNull("changes")
                 .putNull("exposed");
-        Duration timeout = POLL_TIMEOUT.dividedBy(3);
         try {
             changes.start();
             requests.start();
-            json.putPOJO("changes", changes.getResult(timeout).summary());
+            json.set("changes", summarizeSection(changes, ChangesSection::summary));
             exposed.start();
-            json.putPOJO("requests", requests.getResult(timeout).summary());
-            json.putPOJO("exposed", exposed.getResult(timeout).summary());
+            json.set("requests", summarizeSection(requests, RequestsSection::summary));
+            json.set("exposed", summarizeSection(exposed, rows -> Map.of("total", rows.getRowCount())));
             return json.put("ready", true);
         } catch (ApiException error) {
             if (!error.isNotReady() && !error.isUnavailable()) {
@@ -132,11 +150,26 @@ final class Report implements AutoCloseable {
         Stream.of(requests, changes, exposed, worklist).forEach(ReportSection::close);
     }
 
-    private static ExposedSection buildExposed(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory)
+    private static <T> ObjectNode summarizeSection(ReportSection<Result<T>> section, Function<T, Object> getSummary)
+            throws InterruptedException {
+        Result<T> result = section.getResult(POLL_TIMEOUT.dividedBy(3));
+        return result.gaps.annotateJson(getSummary.apply(result.value));
+    }
+
+    private <T> ReportSection<Result<T>> createSection(String part, SectionBuilder<T> builder) {
+        return new ReportSection<>(sources.directory(), sources.budget(), (files, memory) -> {
+            ReportGaps gaps = new ReportGaps();
+            return new Result<>(builder.build(gaps.extractFrom(sources.readPart(subject, part)), files, memory), gaps);
+        });
+    }
+
+    private RowFile buildExposed(RowBlock.Source source, Callable<RowFile> files, ReportMemory memory)
             throws Exception {
-        ExposedList list = ExposedList.prepare(groups, repairId);
-        list.forEachLine(memory, rows::append);
-        rows.finish();
-        return new ExposedSection(rows, new ExposedSummary(rows.getRowCount(), list.isIncomplete()));
+        try (SpooledBlocks blocks = SpooledBlocks.readAll(source, sources.directory())) {
+            RowFile rows = files.call();
+            ExposedList.forEachLine(blocks, memory, rows::append);
+            rows.finish();
+            return rows;
+        }
     }
 }

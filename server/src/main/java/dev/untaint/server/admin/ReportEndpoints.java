@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.trace.ReportMemory;
+import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
@@ -9,18 +10,22 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The lists and the summary of a repair. A stream is computed by the groups' leaders as it is read, and is not kept.
- * Pages and the summary come from the coordinator's {@link Reports}.
+ * The lists and the summary of a repair. A stream is computed by the groups' leaders for each call, and starts once
+ * all parts have arrived, so that its status and headers are true. Pages and the summary come from the coordinator's {@link Reports}.
  */
 final class ReportEndpoints {
-    private static final String INCOMPLETE_HEADER = "Untaint-Incomplete";
+    /** Marks each row of an incomplete stream, because a saved file has no headers. */
+    private static final String INCOMPLETE_COLUMN = "list_incomplete";
 
     /** Produces the JSON of each row of a list. */
     private interface LineSource {
@@ -55,87 +60,121 @@ final class ReportEndpoints {
         routes.get("/v1/repairs/{id}/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
     }
 
-    /** Throws unless the groups' leaders hold the closure of the repair. */
-    static void requireClosure(LeaderClient leaders, long repairId) throws IOException {
-        leaders.get(LeaderClient.COORDINATOR, "/v1/repairs/" + repairId + "/closure", LeaderClient.SHORT_TIMEOUT)
-                .close();
+    /** Returns the status of the repair, or throws unless the groups' leaders hold its closure. */
+    static JsonNode requireClosure(LeaderClient leaders, long repairId) throws IOException {
+        try (InputStream body = leaders.get(
+                LeaderClient.COORDINATOR, "/v1/repairs/" + repairId + "/closure", LeaderClient.SHORT_TIMEOUT)) {
+            return Json.MAPPER.readTree(body);
+        }
     }
 
     private void getSummary(Context context) throws InterruptedException {
         Report report = reports.getReport(RepairEndpoints.getRepairId(context), Parameters.isTrue(context, "refresh"));
+        report.retrySilentShards();
         Json.respond(context, report.createSummary());
     }
 
     private void readPage(Context context, RepairList list) throws Exception {
         int limit = Lists.getLimit(context);
-        RowFile rows =
-                reports.getReport(RepairEndpoints.getRepairId(context), false).getRows(list);
-        Json.respond(
-                context,
-                rows.readPage(
-                        context.queryParam("cursor"), limit, Parameters.createFilter(context, list.getFilters())));
+        String cursor = context.queryParam("cursor");
+        Report report = reports.getReport(RepairEndpoints.getRepairId(context), false);
+        if (cursor == null) {
+            report.retrySilentShards();
+        }
+        Report.Result<RowFile> rows = report.getRows(list);
+        Lists.Page page = rows.value().readPage(cursor, limit, Parameters.createFilter(context, list.getFilters()));
+        Json.respond(context, rows.gaps().annotateJson(page).put("as_of", report.formatCreationTime()));
     }
 
     private void streamList(Context context, RepairList list) throws Exception {
         long repairId = RepairEndpoints.getRepairId(context);
-        boolean csv = Lists.isCsv(context);
-        boolean filtered = list.getFilters().stream().anyMatch(name -> context.queryParam(name) != null);
-        requireClosure(leaders, repairId);
-        if (csv || list == RepairList.UNDONE) {
+        boolean needsRows =
+                Lists.isCsv(context) || list.getFilters().stream().anyMatch(name -> context.queryParam(name) != null);
+        // No group alone can describe the members, so one group's part of the requests has only their ids.
+        boolean isGroupPart =
+                !needsRows && Routing.isGroupCall(context) && list != RepairList.EXPOSED && list != RepairList.UNDONE;
+        boolean hasMembers = list == RepairList.UNDONE || (list == RepairList.REQUESTS && !isGroupPart);
+        RowBlock.Source parts = groups.mergeBlocks(
+                repairId,
+                list == RepairList.REQUESTS && hasMembers ? "members" : list.getPath(),
+                isGroupPart ? routing.selectGroups(context) : _ -> true);
+        ReportGaps gaps = new ReportGaps();
+        try (SpooledBlocks blocks = SpooledBlocks.readAll(
+                        gaps.extractFrom(requireStableRepair(parts, repairId, list)),
+                        services.replicas().getDataDirectory());
+                ReportMemory memory = services.createReportMemory()) {
             AuditEndpoints.recordExport(leaders, context, repairId, list.getPath());
-        }
-        if (!csv && !filtered && list != RepairList.EXPOSED && list != RepairList.UNDONE) {
-            relayParts(context, repairId, list);
-            return;
-        }
-        Predicate<JsonNode> filter = Parameters.createFilter(context, list.getFilters());
-        try (ReportMemory memory = services.createReportMemory()) {
-            LineSource source = openLines(context, repairId, list, memory);
-            if (csv || filtered) {
-                Lists.stream(
-                        context,
-                        list.getColumns(),
-                        sink -> source.forEachLine(line -> {
-                            ObjectNode row = Json.parseRow(line);
-                            if (filter.test(row)) {
-                                sink.accept(row);
-                            }
-                        }));
-                return;
+            gaps.setHeaders(context);
+            LineSource lines = sink -> {
+                if (list == RepairList.EXPOSED) {
+                    ExposedList.forEachLine(blocks, memory, sink);
+                } else if (hasMembers) {
+                    MemberList.forEachLine(blocks, memory, new MemberList.Observer() {}, sink);
+                } else {
+                    blocks.forEachBlock(block -> block.forEachLine(sink));
+                }
+            };
+            if (needsRows) {
+                writeRows(context, list, gaps, markIncomplete(lines, gaps));
+            } else {
+                writeLines(context, markIncomplete(lines, gaps));
             }
-            OutputStream body = context.contentType(Json.LINES_TYPE).res().getOutputStream();
-            byte[] lineFeed = {'\n'};
-            source.forEachLine(line -> {
+        }
+    }
+
+    /** Returns {@code parts}, which fail with 503 if they would show a part of the commit as the whole. */
+    private RowBlock.Source requireStableRepair(RowBlock.Source parts, long repairId, RepairList list) {
+        return sink -> {
+            JsonNode status = requireClosure(leaders, repairId);
+            boolean committed = status.hasNonNull("epoch");
+            if (committed
+                    && !status.hasNonNull("done_at")
+                    && list != RepairList.REQUESTS
+                    && list != RepairList.UNDONE) {
+                throw ApiException.createUnavailable(
+                        "repair %d has committed, and its list %s is incomplete until it is done; blocked on %s"
+                                .formatted(repairId, list.getPath(), status.path("blocked_on")));
+            }
+            parts.forEachBlock(sink);
+            if (!committed && requireClosure(leaders, repairId).hasNonNull("epoch")) {
+                throw ApiException.createUnavailable("repair " + repairId + " committed while its list was computed");
+            }
+        };
+    }
+
+    private static LineSource markIncomplete(LineSource lines, ReportGaps gaps) {
+        return gaps.isEmpty()
+                ? lines
+                : sink -> lines.forEachLine(line -> sink.accept(
+                        Json.MAPPER.writeValueAsBytes(Json.parseRow(line).put(INCOMPLETE_COLUMN, true))));
+    }
+
+    private static void writeRows(Context context, RepairList list, ReportGaps gaps, LineSource lines)
+            throws Exception {
+        Predicate<JsonNode> filter = Parameters.createFilter(context, list.getFilters());
+        List<String> columns = new ArrayList<>(list.getColumns());
+        if (!gaps.isEmpty()) {
+            columns.add(INCOMPLETE_COLUMN);
+        }
+        Lists.stream(
+                context,
+                columns,
+                sink -> lines.forEachLine(line -> {
+                    ObjectNode row = Json.parseRow(line);
+                    if (filter.test(row)) {
+                        sink.accept(row);
+                    }
+                }));
+    }
+
+    /** Copies the lines without parsing them. */
+    private static void writeLines(Context context, LineSource lines) throws Exception {
+        byte[] lineFeed = {'\n'};
+        try (OutputStream body = Routing.openListBody(context)) {
+            lines.forEachLine(line -> {
                 Lists.writeBytes(body, line);
                 Lists.writeBytes(body, lineFeed);
             });
         }
-    }
-
-    private LineSource openLines(Context context, long repairId, RepairList list, ReportMemory memory)
-            throws InterruptedException {
-        RowBlock.Source blocks = groups.mergeBlocks(repairId, list == RepairList.REQUESTS ? "members" : list.getPath());
-        return switch (list) {
-            case EXPOSED -> {
-                ExposedList exposed = ExposedList.prepare(groups, repairId);
-                context.header(INCOMPLETE_HEADER, Boolean.toString(exposed.isIncomplete()));
-                yield sink -> exposed.forEachLine(memory, sink);
-            }
-            case REQUESTS, UNDONE -> sink -> MemberList.forEachLine(blocks, memory, new MemberList.Observer() {}, sink);
-            default -> sink -> blocks.forEachBlock(block -> block.forEachLine(sink));
-        };
-    }
-
-    /** Copies the lines of all groups, or of the one that the call names, without parsing them. */
-    private void relayParts(Context context, long repairId, RepairList list) throws IOException {
-        boolean compressed = Routing.setListType(context);
-        OutputStream body = context.res().getOutputStream();
-        Consumer<RowBlock> sink =
-                block -> Lists.writeBytes(body, compressed ? block.compressedLines() : block.decompressLines());
-        for (int group : routing.selectGroups(context)) {
-            groups.forEachBlock(group, repairId, list.getPath(), sink);
-        }
-        // Zero bytes are no valid zstd stream, so even an empty list has a frame.
-        sink.accept(RowBlock.createEmpty(RowBlock.Category.of(RowBlock.Kind.PLAIN)));
     }
 }

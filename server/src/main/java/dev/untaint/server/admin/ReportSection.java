@@ -38,6 +38,7 @@ final class ReportSection<T> implements AutoCloseable {
     private final List<RowFile> files = new ArrayList<>();
     private ReportMemory memory;
     private @Nullable FutureTask<T> task;
+    private @Nullable T servedResult;
     private boolean closed;
 
     ReportSection(Path directory, MemoryBudget budget, Builder<T> builder) {
@@ -45,6 +46,10 @@ final class ReportSection<T> implements AutoCloseable {
         this.budget = budget;
         this.builder = builder;
         memory = new ReportMemory(budget);
+    }
+
+    synchronized boolean hasStarted() {
+        return task != null;
     }
 
     synchronized boolean isRunning() {
@@ -55,7 +60,7 @@ final class ReportSection<T> implements AutoCloseable {
     T getResult(Duration timeout) throws InterruptedException {
         FutureTask<T> started = getOrStartTask();
         try {
-            return started.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            return markServed(started, started.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
         } catch (TimeoutException | CancellationException _) {
             throw ApiException.createNotReady();
         } catch (ExecutionException failure) {
@@ -80,10 +85,24 @@ final class ReportSection<T> implements AutoCloseable {
         releaseResources();
     }
 
-    /** Makes the next request compute the section again. It must not be running. */
-    synchronized void discardResult() {
-        task = null;
-        releaseResources();
+    /** Returns null until a caller has got the result. Discarding only such a result cannot starve the callers. */
+    synchronized @Nullable T findServedResult() {
+        return servedResult;
+    }
+
+    /** Makes the next request compute the section again, unless {@code result} has been replaced already. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void discardResult(T result) {
+        if (result == servedResult) {
+            servedResult = null;
+            task = null;
+            releaseResources();
+        }
+    }
+
+    private synchronized T markServed(FutureTask<T> finished, T result) {
+        servedResult = finished.equals(task) ? result : servedResult;
+        return result;
     }
 
     /** Starts the computation unless it has started, or throws 202 if the section is closed. */

@@ -1,10 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.server.admin.format.ApiException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 
 /**
@@ -13,27 +10,20 @@ import java.util.LinkedHashMap;
  */
 final class Reports implements AutoCloseable {
     private static final int MAX_REPORTS = 4;
-    private static final Duration CLOSURE_POLL_INTERVAL = Duration.ofMillis(100);
 
-    private final LocalReplicas local;
-    private final GroupCalls groups;
-    private final Path directory;
-    private final MemoryBudget budget;
+    private final ReportSources sources;
 
     /** The least recently used report is first. */
     private final LinkedHashMap<Long, Report> reports = new LinkedHashMap<>();
 
     Reports(LocalReplicas local, GroupCalls groups, Path directory, MemoryBudget budget) {
-        this.local = local;
-        this.groups = groups;
-        this.directory = directory;
-        this.budget = budget;
+        sources = new ReportSources(local, groups, directory, budget);
     }
 
     /** Returns the report of a repair. With {@code refresh}, one that is not being computed is replaced. */
     Report getReport(long repairId, boolean refresh) {
-        boolean done = getUncancelledStatus(repairId).phase() == RepairStatus.Phase.DONE;
-        return getCachedReport(repairId, done, refresh, local.getClusterTimeMillis());
+        return getCachedReport(
+                sources.getSubject(repairId), refresh, sources.local().getClusterTimeMillis());
     }
 
     @Override
@@ -42,43 +32,20 @@ final class Reports implements AutoCloseable {
         reports.clear();
     }
 
-    private synchronized Report getCachedReport(long repairId, boolean done, boolean refresh, long nowMillis) {
+    private synchronized Report getCachedReport(Report.Subject subject, boolean refresh, long nowMillis) {
+        long repairId = subject.repairId();
         Report report = reports.remove(repairId);
-        if (report != null && ((done && !report.isCommitted()) || (refresh && !report.isRunning()))) {
+        if (report != null && (!report.getSubject().equals(subject) || (refresh && !report.isRunning()))) {
             report.close();
             report = null;
         }
         if (report == null) {
-            report = new Report(groups, directory, budget, repairId, done, nowMillis, () -> awaitClosure(repairId));
+            report = new Report(subject, nowMillis, sources);
         }
         reports.put(repairId, report);
         if (reports.size() > MAX_REPORTS) {
             reports.pollFirstEntry().getValue().close();
         }
         return report;
-    }
-
-    /**
-     * Waits while the repair is being traced, and while its shards write their records. The wait ends with an interrupt
-     * when the report is replaced, and with 503 when this node stops being the coordinator.
-     */
-    private void awaitClosure(long repairId) throws InterruptedException {
-        while (true) {
-            RepairStatus status = getUncancelledStatus(repairId);
-            if (status.phase() == RepairStatus.Phase.DONE
-                    || (status.repair().findCommit() == null
-                            && local.readCoordinator(coordinator -> coordinator.requestClosure(repairId)))) {
-                return;
-            }
-            Thread.sleep(CLOSURE_POLL_INTERVAL);
-        }
-    }
-
-    private RepairStatus getUncancelledStatus(long repairId) {
-        RepairStatus status = local.getStatus(repairId);
-        if (status.phase() == RepairStatus.Phase.CANCELLED) {
-            throw ApiException.createConflict("repair " + repairId + " is cancelled");
-        }
-        return status;
     }
 }

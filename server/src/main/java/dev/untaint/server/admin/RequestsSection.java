@@ -23,16 +23,17 @@ record RequestsSection(RowFile rows, Summary summary) {
     record Summary(
             long total,
             long marked,
+            long defaultMaxTaintedRequests,
             List<Activity.HandlerCounts> handlers,
             Activity.Timeline timeline,
             List<Flow> flows) {}
 
-    static RequestsSection build(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory) throws Exception {
+    static RequestsSection build(RowBlock.Source blocks, RowFile rows, ReportMemory memory) throws Exception {
         Activity activity = new Activity();
         List<Flow> flows;
         try (ReportMemory.Allocation allocation = memory.createAllocation()) {
             MemberCounter counter = new MemberCounter(activity, allocation);
-            MemberList.forEachLine(groups.mergeBlocks(repairId, "members"), memory, counter, rows::append);
+            MemberList.forEachLine(blocks, memory, counter, rows::append);
             flows = counter.countFlows();
         }
         rows.finish();
@@ -41,7 +42,13 @@ record RequestsSection(RowFile rows, Summary summary) {
                 .sum();
         return new RequestsSection(
                 rows,
-                new Summary(rows.getRowCount(), marked, activity.countByHandler(), activity.createTimeline(), flows));
+                new Summary(
+                        rows.getRowCount(),
+                        marked,
+                        ApplyBound.addMargin(rows.getRowCount(), null),
+                        activity.countByHandler(),
+                        activity.createTimeline(),
+                        flows));
     }
 
     /** A member may be listed before its cause, so the flows are counted at the end. */

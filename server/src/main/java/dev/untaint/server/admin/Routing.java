@@ -6,10 +6,12 @@ import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import tools.jackson.core.JsonGenerator;
@@ -76,15 +78,9 @@ final class Routing {
                 LeaderClient.LONG_TIMEOUT,
                 context -> {
                     ListWriter writer = prepareList.create(context);
-                    boolean compressed = setListType(context);
-                    context.res().flushBuffer();
-                    OutputStream out = context.res().getOutputStream();
-                    // The response stays open, so that a failure can still abort it.
-                    try (OutputStream body = compressed
-                                    ? new ZstdOutputStream(CloseShieldOutputStream.wrap(out), ZSTD_LEVEL)
-                                            .setChecksum(true)
-                                    : CloseShieldOutputStream.wrap(out);
+                    try (OutputStream body = openListBody(context);
                             JsonGenerator json = Json.MAPPER.createGenerator(body)) {
+                        context.res().flushBuffer();
                         writer.write(json);
                     }
                 },
@@ -98,8 +94,15 @@ final class Routing {
                 });
     }
 
+    /** Returns the body for JSON Lines. Closing it leaves the response open, so that a failure can still abort it. */
+    static OutputStream openListBody(Context context) throws IOException {
+        boolean compressed = setListType(context);
+        OutputStream out = CloseShieldOutputStream.wrap(context.res().getOutputStream());
+        return compressed ? new BufferedOutputStream(new ZstdOutputStream(out, ZSTD_LEVEL).setChecksum(true)) : out;
+    }
+
     /** Returns whether the list is compressed. Each group's part is a frame, so other nodes relay it unchanged. */
-    static boolean setListType(Context context) {
+    private static boolean setListType(Context context) {
         String compression = context.queryParam("compression");
         if (compression != null && !compression.equals("zstd")) {
             throw ApiException.createInvalid("compression must be zstd, but is " + compression);
@@ -134,10 +137,10 @@ final class Routing {
         return node.topology().get().getGroupCount();
     }
 
-    /** Returns the group that the call names, or else all groups. */
-    int[] selectGroups(Context context) {
+    /** Returns a test for the group that the call names, or else for all groups. */
+    IntPredicate selectGroups(Context context) {
         String text = context.queryParam(GROUP_PARAMETER);
-        return text == null ? IntStream.range(0, getGroupCount()).toArray() : new int[] {parseGroup(text)};
+        return group -> text == null || group == parseGroup(text);
     }
 
     private int parseGroup(String text) {

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.trace.MemoryBudgetException;
+import dev.untaint.server.admin.format.ApiException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -32,6 +33,8 @@ record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] 
         /** The labels are the service, the type and the status. */
         EFFECT,
         VIOLATION,
+        /** Stands for the violations of a shard that did not answer. */
+        UNEVALUATED_RULES,
         TOP_FIELD,
         /** Has ids and causes. The labels are the service and the handler of the root call. */
         MEMBER,
@@ -39,10 +42,14 @@ record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] 
         UNDESCRIBED_MEMBER,
         /** An {@link Activity.Cell} with the members' writes. */
         WRITE_COUNT,
-        /** Has ids, which may repeat. */
+        /** Attempts of queries that read a corrupted value. Has ids, which may repeat. The label is their epoch. */
         EXPOSED,
-        /** Says that query records are missing. Has no rows. */
+        /** Attempts of queries that reached no client. Has ids, but no lines. The label is their epoch. */
+        DISCARDED,
+        /** One of the {@link ReportGaps}. Has no rows. The labels are the reason, and the silent shard if any. */
         INCOMPLETE,
+        /** Ends a part whose records expired while it was read. Has no rows, and the label is the message. */
+        EXPIRED,
         /** Ends a part that exceeds the memory budget. Has no rows, and the label is the message. */
         REFUSAL
     }
@@ -69,7 +76,7 @@ record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] 
         }
     }
 
-    /** Reads a part to its end, or throws the {@link MemoryBudgetException} with which the group refused it. */
+    /** Reads a part to its end, or throws the error with which the group refused it. */
     static void readAll(InputStream input, Consumer<RowBlock> sink) throws IOException {
         for (byte[] header = input.readNBytes(Integer.BYTES);
                 header.length > 0;
@@ -78,6 +85,9 @@ record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] 
                     .decode(input.readNBytes(ByteBuffer.wrap(header).getInt()));
             if (block.getKind() == Kind.REFUSAL) {
                 throw new MemoryBudgetException(block.getLabel(0));
+            }
+            if (block.getKind() == Kind.EXPIRED) {
+                throw ApiException.createExpired(block.getLabel(0));
             }
             sink.accept(block);
         }

@@ -47,6 +47,12 @@ final class RowBlockWriter {
         appendLine(buffer, row);
     }
 
+    /** Adds a request without a line. */
+    void addRequestId(RowBlock.Category category, long requestId) {
+        getBuffer(category).requestIds.add(requestId);
+        byteCount += Long.BYTES;
+    }
+
     /** {@code row} describes the member's root call, and is null if the group lacks its origin. */
     void addMember(long requestId, long cause, @Nullable ObjectNode row) {
         Buffer buffer = getBuffer(

@@ -39,7 +39,7 @@ final class ShardEvaluator {
         final List<KeyPreview> keys = new ArrayList<>();
         final List<Consumer<@Nullable KeyResult>> keyCallbacks = new ArrayList<>();
         final List<EffectPreview> effects = new ArrayList<>();
-        final List<Consumer<EffectState>> effectCallbacks = new ArrayList<>();
+        final List<Consumer<@Nullable EffectState>> effectCallbacks = new ArrayList<>();
         long bytes;
 
         int getItemCount() {
@@ -85,7 +85,7 @@ final class ShardEvaluator {
         addBytes(shard, batch, retainedBytes + Codecs.get(KeyPreview.class).encode(key).length);
     }
 
-    void evaluateEffect(ShardInfo shard, FeedItem.MemberEffect effect, Consumer<EffectState> callback) {
+    void evaluateEffect(ShardInfo shard, FeedItem.MemberEffect effect, Consumer<@Nullable EffectState> callback) {
         Batch batch = batches.computeIfAbsent(shard, _ -> new Batch());
         batch.effects.add(new EffectPreview(effect.effectId(), effect.type()));
         batch.effectCallbacks.add(callback);
@@ -143,10 +143,7 @@ final class ShardEvaluator {
         for (int index = 0; index < batch.effects.size(); index++) {
             batch.effectCallbacks
                     .get(index)
-                    .accept(
-                            answer == null
-                                    ? EffectState.UNKNOWN
-                                    : answer.effects().get(index));
+                    .accept(answer == null ? null : answer.effects().get(index));
         }
     }
 }

@@ -7,27 +7,21 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.trace.BudgetedIdSet;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.RowFile;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.io.IOException;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The effects of a finished repair that need a person. The rows are in a file, and memory holds only their ids by
- * category. Immutable: the sign-offs are replicated state, and a {@link View} joins them.
+ * category. Immutable: the sign-offs are replicated state, and a {@link WorklistView} joins them.
  */
 final class Worklist {
     static final Comparator<Category> CATEGORY_ORDER = Comparator.comparing(Category::service)
@@ -37,7 +31,12 @@ final class Worklist {
     private static final Set<String> SETTLED_STATUSES =
             Set.of(Json.formatConstant(EffectStatus.CANCELLED), Json.formatConstant(EffectStatus.COMPENSATED));
 
-    record CategoryCounts(String service, String type, String status, int total, int open) {}
+    /** A resubmission can add effects to a category that {@code canGrow}. No category shrinks. */
+    record CategoryCounts(String service, String type, String status, int total, int open, boolean canGrow) {
+        Category toCategory() {
+            return new Category(service, type, status);
+        }
+    }
 
     record Summary(long total, long open, List<CategoryCounts> categories) {}
 
@@ -45,16 +44,23 @@ final class Worklist {
     private final ReportMemory memory;
     private final Map<Category, BudgetedIdSet> idsByCategory = new TreeMap<>(CATEGORY_ORDER);
 
+    /** The ids of the categories that can grow, again, since a set cannot list them. */
+    private final Map<Category, LongArrayList> growingIdsByCategory = new HashMap<>();
+
+    private final ReportMemory.Allocation growingAllocation;
+    private long growingCount;
+
     private Worklist(RowFile rows, ReportMemory memory) {
         this.rows = rows;
         this.memory = memory;
+        growingAllocation = memory.createAllocation();
     }
 
     static Worklist build(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory) throws Exception {
         Worklist worklist = new Worklist(rows, memory);
         groups.mergeBlocks(repairId, "effects")
                 .forEachBlock(block -> block.forEachLine(line -> worklist.addEffect(Json.parseRow(line))));
-        ResubmissionLists.listWorklistEffects(groups, repairId).forEachRow(worklist::addEffect);
+        ResubmissionLists.listWorklistEffects(groups, repairId).forEachRow(worklist::addResubmissionEffect);
         rows.finish();
         return worklist;
     }
@@ -64,87 +70,42 @@ final class Worklist {
                 Json.getText(effect, "service"), Json.getText(effect, "type"), Json.getText(effect, "status"));
     }
 
-    boolean contains(long effectId) {
-        return idsByCategory.values().stream().anyMatch(ids -> ids.contains(effectId));
+    /** Returns null if the effect is not on the worklist. */
+    @Nullable Category findCategory(long effectId) {
+        return idsByCategory.entrySet().stream()
+                .filter(entry -> entry.getValue().contains(effectId))
+                .map(Map.Entry::getKey)
+                .findAny()
+                .orElse(null);
     }
 
-    View createView(List<SignOff> signOffs) {
-        return new View(signOffs);
+    WorklistView createView(List<SignOff> signOffs) {
+        return new WorklistView(rows, idsByCategory, growingIdsByCategory, signOffs);
     }
 
-    private void addEffect(ObjectNode effect) {
+    /** Returns false if the effect needs no person, or is listed already. */
+    private boolean addEffect(ObjectNode effect) {
         Category category = getCategory(effect);
-        if (!SETTLED_STATUSES.contains(category.status())
+        boolean isNew = !SETTLED_STATUSES.contains(category.status())
                 && idsByCategory
                         .computeIfAbsent(category, _ -> new BudgetedIdSet(memory))
-                        .add(getEffectId(effect))) {
+                        .add(getEffectId(effect));
+        if (isNew) {
             rows.append(Json.MAPPER.writeValueAsBytes(effect));
         }
+        return isNew;
     }
 
-    private static long getEffectId(JsonNode effect) {
+    private void addResubmissionEffect(ObjectNode effect) {
+        if (addEffect(effect)) {
+            growingIdsByCategory
+                    .computeIfAbsent(getCategory(effect), _ -> new LongArrayList())
+                    .add(getEffectId(effect));
+            growingAllocation.growTo(++growingCount * 2 * Long.BYTES);
+        }
+    }
+
+    static long getEffectId(JsonNode effect) {
         return Ids.parseEffectId(Json.getText(effect, "effect_id"));
-    }
-
-    /** The worklist with a list of sign-offs. The first sign-off of an effect is the one that counts. */
-    final class View {
-        private final Long2ObjectOpenHashMap<SignOff> signOffsById = new Long2ObjectOpenHashMap<>();
-        private final Map<Category, SignOff> signOffsByCategory = new HashMap<>();
-
-        private View(List<SignOff> signOffs) {
-            for (SignOff signOff : signOffs) {
-                for (long effectId : signOff.effectIds()) {
-                    signOffsById.putIfAbsent(effectId, signOff);
-                }
-                for (SignOff.CategorySize signed : signOff.categories()) {
-                    BudgetedIdSet ids = idsByCategory.get(signed.category());
-                    if (ids != null && ids.size() == signed.effectCount()) {
-                        signOffsByCategory.putIfAbsent(signed.category(), signOff);
-                    }
-                }
-            }
-        }
-
-        Summary createSummary() {
-            List<CategoryCounts> categories = new ArrayList<>();
-            idsByCategory.forEach((category, ids) -> categories.add(new CategoryCounts(
-                    category.service(), category.type(), category.status(), ids.size(), countOpen(category, ids))));
-            return new Summary(
-                    rows.getRowCount(),
-                    categories.stream().mapToLong(CategoryCounts::open).sum(),
-                    categories);
-        }
-
-        /** Returns a page whose rows have the member {@code sign_off}. */
-        Lists.Page readPage(@Nullable String cursor, int limit, Predicate<JsonNode> filter) throws IOException {
-            return rows.readPage(cursor, limit, row -> filter.test(addSignOff(row)));
-        }
-
-        private int countOpen(Category category, BudgetedIdSet ids) {
-            return signOffsByCategory.containsKey(category)
-                    ? 0
-                    : ids.size()
-                            - (int) signOffsById
-                                    .keySet()
-                                    .longStream()
-                                    .filter(ids::contains)
-                                    .count();
-        }
-
-        private ObjectNode addSignOff(ObjectNode row) {
-            SignOff signOff = Stream.of(signOffsById.get(getEffectId(row)), signOffsByCategory.get(getCategory(row)))
-                    .filter(Objects::nonNull)
-                    .min(Comparator.comparingLong(SignOff::timeMillis))
-                    .orElse(null);
-            if (signOff == null) {
-                return row.putNull("sign_off");
-            }
-            return row.set(
-                    "sign_off",
-                    Json.createObject()
-                            .put("actor", signOff.actor())
-                            .put("time", Json.formatTime(signOff.timeMillis()))
-                            .put("note", signOff.note()));
-        }
     }
 }

@@ -13,11 +13,15 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The calls that list and sign off the effects that need a person. The coordinator answers them. */
 final class WorklistEndpoints {
@@ -26,14 +30,17 @@ final class WorklistEndpoints {
     private static final int MAX_NOTE_LENGTH = 1_000;
     private static final int MAX_NAMED_IDS = 10;
 
+    /** {@code reviewedTotal} and {@code reviewedOpen} are the counts of the chosen categories that the signer saw. */
     private record SignOffRequest(
             @Nullable String note,
             @Nullable List<String> effectIds,
             @Nullable String service,
             @Nullable String type,
             @Nullable String status,
-            boolean all) {
-        boolean matches(Worklist.CategoryCounts category) {
+            boolean all,
+            @Nullable Long reviewedTotal,
+            @Nullable Long reviewedOpen) {
+        boolean matches(SignOff.Category category) {
             return (service == null || service.equals(category.service()))
                     && (type == null || type.equals(category.type()))
                     && (status == null || status.equals(category.status()));
@@ -65,10 +72,14 @@ final class WorklistEndpoints {
                 .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)));
     }
 
-    private Worklist.View createView(Context context, Worklist worklist) {
+    private WorklistView createView(Context context, Worklist worklist) {
+        return worklist.createView(listSignOffs(context));
+    }
+
+    private List<SignOff> listSignOffs(Context context) {
         long repairId = RepairEndpoints.getRepairId(context);
-        return worklist.createView(local.readCoordinator(
-                coordinator -> coordinator.getAdminRecords().listSignOffs(repairId)));
+        return local.readCoordinator(
+                coordinator -> coordinator.getAdminRecords().listSignOffs(repairId));
     }
 
     private void getSummary(Context context) throws InterruptedException {
@@ -76,11 +87,11 @@ final class WorklistEndpoints {
     }
 
     private void listItems(Context context) throws Exception {
-        Worklist.View view = createView(context, getWorklist(context));
+        WorklistView view = createView(context, getWorklist(context));
         boolean openOnly = Parameters.isTrue(context, "open");
         Predicate<JsonNode> filter = Parameters.createFilter(context, RepairList.EFFECTS.getFilters())
                 .and(row -> !openOnly || !row.hasNonNull("sign_off"));
-        if (Lists.isCsv(context)) {
+        if (!Lists.isPaged(context)) {
             local.submit(
                     context,
                     AuditEntry.EXPORT,
@@ -90,7 +101,7 @@ final class WorklistEndpoints {
         }
         List<String> columns = Stream.concat(
                         RepairList.EFFECTS.getColumns().stream(),
-                        Stream.of("sign_off/actor", "sign_off/time", "sign_off/note"))
+                        Stream.of("sign_off/actor", "sign_off/time", "sign_off/note", "later_sign_offs"))
                 .toList();
         Lists.respond(context, columns, (cursor, limit) -> view.readPage(cursor, limit, filter));
     }
@@ -105,18 +116,29 @@ final class WorklistEndpoints {
             // A 202 would say that the sign-off was accepted.
             throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
         }
-        long[] effectIds = request.effectIds == null ? new long[0] : parseEffectIds(request.effectIds, worklist);
-        List<SignOff.CategorySize> categories =
-                request.effectIds == null ? selectCategories(request, createView(context, worklist)) : List.of();
+        submitSignOff(context, request, note, worklist);
+    }
+
+    /** One at a time, so that each sign-off is checked against all earlier ones. */
+    private synchronized void submitSignOff(Context context, SignOffRequest request, String note, Worklist worklist) {
+        String actor = AccessControl.getIdentity(context).name();
+        List<SignOff> earlier = listSignOffs(context);
+        WorklistView view = worklist.createView(earlier);
+        // A client repeats a call whose response was lost, and that must add nothing.
+        Predicate<SignOff> isSame =
+                other -> other.actor().equals(actor) && other.note().equals(note);
+        long[] effectIds = request.effectIds == null
+                ? new long[0]
+                : parseEffectIds(request.effectIds, worklist)
+                        .filter(id -> view.listSignOffs(id, Objects.requireNonNull(worklist.findCategory(id))).stream()
+                                .noneMatch(isSame))
+                        .toArray();
+        List<SignOff.CategorySize> categories = request.effectIds == null
+                ? selectCategories(request, view, earlier.stream().filter(isSame))
+                : List.of();
         if (effectIds.length > 0 || !categories.isEmpty()) {
             long repairId = RepairEndpoints.getRepairId(context);
-            SignOff signOff = new SignOff(
-                    repairId,
-                    AccessControl.getIdentity(context).name(),
-                    local.getClusterTimeMillis(),
-                    note,
-                    effectIds,
-                    categories);
+            SignOff signOff = new SignOff(repairId, actor, local.getClusterTimeMillis(), note, effectIds, categories);
             local.submit(
                     context,
                     "worklist.sign_off",
@@ -124,7 +146,16 @@ final class WorklistEndpoints {
                     describe(signOff),
                     new MetadataCommand.AddSignOff(signOff));
         }
-        Json.respond(context, createView(context, worklist).createSummary());
+        ObjectNode summary =
+                Json.MAPPER.valueToTree(createView(context, worklist).createSummary());
+        Json.respond(
+                context,
+                summary.put(
+                        "signed",
+                        effectIds.length
+                                + categories.stream()
+                                        .mapToLong(SignOff.CategorySize::effectCount)
+                                        .sum()));
     }
 
     /** Returns the note. */
@@ -137,46 +168,68 @@ final class WorklistEndpoints {
             throw ApiException.createInvalid(
                     "a sign-off needs exactly one of: effect_ids; service, type and status; all");
         }
+        if (request.effectIds != null && (request.reviewedTotal != null || request.reviewedOpen != null)) {
+            throw ApiException.createInvalid("reviewed_total and reviewed_open do not apply to effect_ids");
+        }
         if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
             throw ApiException.createInvalid("a sign-off needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
         }
         return request.note;
     }
 
-    private static long[] parseEffectIds(List<String> ids, Worklist worklist) {
+    private static LongStream parseEffectIds(List<String> ids, Worklist worklist) {
         if (ids.isEmpty() || ids.size() > MAX_EFFECT_IDS) {
             throw ApiException.createInvalid(
                     "effect_ids has " + ids.size() + " ids; the limits are 1 and " + MAX_EFFECT_IDS);
         }
         List<String> unknownIds = ids.stream()
                 .map(String::valueOf)
-                .filter(id -> !worklist.contains(Ids.parseEffectId(id)))
+                .filter(id -> worklist.findCategory(Ids.parseEffectId(id)) == null)
                 .limit(MAX_NAMED_IDS)
                 .toList();
         if (!unknownIds.isEmpty()) {
             throw ApiException.createInvalid("effect_ids has ids that are not on the worklist, such as " + unknownIds);
         }
-        return ids.stream().mapToLong(Ids::parseEffectId).sorted().distinct().toArray();
+        return ids.stream().mapToLong(Ids::parseEffectId).sorted().distinct();
     }
 
-    /** Leaves out what is signed off already, so that a repeated call adds nothing. */
-    private static List<SignOff.CategorySize> selectCategories(SignOffRequest request, Worklist.View view) {
+    /**
+     * Selects the open effects of the request's categories. If none is open, all get the note as a further sign-off.
+     *
+     * @param sameSignOffs the earlier sign-offs with the request's actor and note
+     */
+    private static List<SignOff.CategorySize> selectCategories(
+            SignOffRequest request, WorklistView view, Stream<SignOff> sameSignOffs) {
         List<Worklist.CategoryCounts> matches = view.createSummary().categories().stream()
-                .filter(request::matches)
+                .filter(counts -> request.matches(counts.toCategory()))
                 .toList();
         if (matches.isEmpty() && !request.all) {
             throw ApiException.createInvalid("no effect on the worklist has that service, type and status");
         }
+        long total = matches.stream().mapToLong(Worklist.CategoryCounts::total).sum();
+        long open = matches.stream().mapToLong(Worklist.CategoryCounts::open).sum();
+        Set<SignOff.Category> repeated = sameSignOffs
+                .flatMap(signOff -> signOff.categories().stream())
+                .map(SignOff.CategorySize::category)
+                .collect(Collectors.toSet());
+        if (open == 0 && repeated.stream().anyMatch(request::matches)) {
+            return List.of();
+        }
+        if (Objects.requireNonNullElse(request.reviewedTotal, total) != total
+                || Objects.requireNonNullElse(request.reviewedOpen, open) != open) {
+            throw ApiException.createStaleReview(
+                    "nothing is signed off: the worklist has changed since it was reviewed, and now has " + total
+                            + " such effects, of which " + open + " are open");
+        }
         return matches.stream()
-                .filter(counts -> counts.open() > 0)
-                .map(counts -> new SignOff.CategorySize(
-                        new SignOff.Category(counts.service(), counts.type(), counts.status()), counts.total()))
+                .filter(counts -> open == 0 || counts.open() > 0)
+                .map(counts -> view.selectEffects(counts, open == 0))
                 .toList();
     }
 
     private static String describe(SignOff signOff) {
         Stream<String> categories = signOff.categories().stream()
-                .map(signed -> "all %d %s %s of %s"
+                .map(signed -> "%d %s %s of %s"
                         .formatted(
                                 signed.effectCount(),
                                 signed.category().status(),

@@ -18,6 +18,17 @@ public interface ShardInspector {
             List<InspectionMessage.EffectPreview> effects,
             Duration timeout);
 
+    /** Asks the shards at once, without keys or effects, and returns those that answer. */
+    default List<Integer> selectAnswering(List<Integer> shardIds, boolean flush, Duration timeout) {
+        var answers = shardIds.stream()
+                .map(shardId -> Map.entry(shardId, inspect(shardId, flush, List.of(), List.of(), timeout)))
+                .toList();
+        return answers.stream()
+                .filter(answer -> answer.getValue().join().isPresent())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Asks all shards of the group at once, without keys or effects, and waits for them. */
     Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout);
 }

@@ -27,6 +27,15 @@ public final class ApiException extends RuntimeException {
         return new ApiException(HttpStatus.CONFLICT, "conflict", message);
     }
 
+    public static ApiException createExpired(String message) {
+        return new ApiException(HttpStatus.GONE, "expired", message);
+    }
+
+    /** Returns the error for a confirmation of something that has changed since it was shown. */
+    public static ApiException createStaleReview(String message) {
+        return new ApiException(HttpStatus.CONFLICT, "stale_review", message);
+    }
+
     public static ApiException createUnavailable(String message) {
         return new ApiException(HttpStatus.SERVICE_UNAVAILABLE, "unavailable", message);
     }

@@ -8,7 +8,9 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the records of a history as JSON Lines. */
 public final class HistoryJson {
@@ -23,6 +25,15 @@ public final class HistoryJson {
         this.detailed = detailed;
         this.json = json;
         this.topology = topology;
+    }
+
+    /** Returns one op of a step, with its details. */
+    public static ObjectNode describeOp(Topology topology, Op op) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+            new HistoryJson(json, topology, true).writeOpObject(op);
+        }
+        return Json.parseRow(bytes.toByteArray());
     }
 
     /** Writes a line for a step with ops and for an activation, and nothing for other records. */
@@ -84,15 +95,19 @@ public final class HistoryJson {
         }
         json.writeArrayPropertyStart("ops");
         for (Op op : step.ops()) {
-            json.writeStartObject();
-            writeOp(op);
-            if (detailed) {
-                writeOpDetails(op);
-            }
-            json.writeEndObject();
+            writeOpObject(op);
         }
         json.writeEndArray();
         Json.endLine(json);
+    }
+
+    private void writeOpObject(Op op) {
+        json.writeStartObject();
+        writeOp(op);
+        if (detailed) {
+            writeOpDetails(op);
+        }
+        json.writeEndObject();
     }
 
     private void writeOp(Op op) {

@@ -63,7 +63,11 @@ public final class RepairStatusJson {
                 .putNull("epoch")
                 .putNull("marked_requests")
                 .putNull("tainted_requests")
-                .putNull("changed_fields");
+                .putNull("changed_fields")
+                .putPOJO(
+                        "warnings",
+                        List.of(
+                                "the metadata group did not answer, so the counts and whether the repair has committed are unknown"));
     }
 
     private static ObjectNode createHeader(long repairId, RepairStatus.Phase phase, List<String> blockedOn) {

@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public final class Spool implements Closeable {
 
     /** For all spools of the process, which share their disk with the log. */
     private static final long MAX_TOTAL_FILE_BYTES = 4L << 30;
+
+    /** Above the free space at which a log replica stops. */
+    private static final long MIN_FREE_BYTES = 128 << 20;
 
     private static final AtomicLong TOTAL_FILE_BYTES = new AtomicLong();
 
@@ -58,9 +62,12 @@ public final class Spool implements Closeable {
         fileBytes += buffer.size();
         if (TOTAL_FILE_BYTES.addAndGet(buffer.size()) > MAX_TOTAL_FILE_BYTES) {
             throw ApiException.createConflict("the responses that this node buffers exceed the limit of "
-                    + MAX_TOTAL_FILE_BYTES + " bytes; export one list at a time, over HTTP/1.1");
+                    + MAX_TOTAL_FILE_BYTES + " bytes; export one list at a time, and a long one over HTTP/1.1");
         }
         try {
+            if (directory.toFile().getUsableSpace() < MIN_FREE_BYTES) {
+                throw ApiException.createUnavailable("this node has no disk space to buffer the response");
+            }
             file = file == null ? openTemporaryFile(directory) : file;
             buffer.writeTo(Channels.newOutputStream(file));
             buffer.reset();
@@ -69,10 +76,12 @@ public final class Spool implements Closeable {
         }
     }
 
-    /** Returns all bytes. Nothing may be appended afterwards. */
+    /** Returns all bytes, and may be called again. Nothing may be appended afterwards. */
     public InputStream openInput() throws IOException {
         InputStream tail = new ByteArrayInputStream(buffer.toByteArray());
-        return file == null ? tail : new SequenceInputStream(Channels.newInputStream(file.position(0)), tail);
+        return file == null
+                ? tail
+                : new SequenceInputStream(CloseShieldInputStream.wrap(Channels.newInputStream(file.position(0))), tail);
     }
 
     /** Discards all bytes. The spool can then be used again. */

@@ -1,0 +1,42 @@
+package dev.untaint.testkit;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+
+/** An admin call on a socket of its own, for tests that choose the HTTP version or the timing of its parts. */
+final class RawAdminCall implements AutoCloseable {
+    private static final int TIMEOUT_MILLIS = 60_000;
+
+    private final Socket socket;
+
+    /** Sends the request line and the headers. */
+    RawAdminCall(URI adminUrl, String requestLine, String token, int bodyLength) throws IOException {
+        socket = new Socket(adminUrl.getHost(), adminUrl.getPort());
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+        sendText(String.join(
+                "\r\n",
+                requestLine,
+                "Host: localhost",
+                "Connection: close",
+                "Authorization: Bearer " + token,
+                "Content-Length: " + bodyLength,
+                "",
+                ""));
+    }
+
+    void sendText(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns all that arrives until the connection ends. */
+    String readResponse() throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}
