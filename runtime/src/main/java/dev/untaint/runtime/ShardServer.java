@@ -36,12 +36,14 @@ import org.slf4j.LoggerFactory;
 public final class ShardServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardServer.class);
     private static final int BACKGROUND_THREADS = 2;
+    private static final int FEED_HEAP_DIVISOR = 4;
     private static final long DRAIN_TIMEOUT_SECONDS = 20;
 
     private final NodeHost host;
     private final ShardAdapter adapter;
     private @Nullable HttpServer httpServer;
     private @Nullable RocksStore store;
+    private @Nullable RocksStore feedStore;
     private boolean closed;
 
     private ShardServer(Path clusterFile, ServiceNodeConfig node, boolean httpCallsEnabled) {
@@ -112,6 +114,9 @@ public final class ShardServer implements AutoCloseable {
         if (store != null) {
             store.close();
         }
+        if (feedStore != null) {
+            feedStore.close();
+        }
     }
 
     /** The ports are bound first: they keep a second process of this node away from the store. */
@@ -130,6 +135,9 @@ public final class ShardServer implements AutoCloseable {
                         .orElse(null));
         RocksStore opened = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
         store = opened;
+        RocksStore feeds = new RocksStore(node.dataDirectory().resolve("feed"), cluster.clusterId(), node.shardId());
+        feedStore = feeds;
+        feeds.wipe();
         ServiceHost code = new ServiceHost(
                 service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
         loop.run(() -> adapter.start(new Shard(
@@ -138,6 +146,7 @@ public final class ShardServer implements AutoCloseable {
                 createOptions(settings),
                 host.getEnvironment(),
                 opened,
+                feeds,
                 code)));
         LOG.info("Shard {} listens on {}", node.name(), node.httpUrl());
     }
@@ -151,6 +160,11 @@ public final class ShardServer implements AutoCloseable {
                 settings.maxCallsPerRequest(),
                 settings.maxCallDepth());
         ShardOptions defaults = ShardOptions.DEFAULTS;
-        return new ShardOptions(limits, settings.trackingEnabled(), defaults.cacheBytes(), defaults.timeoutMillis());
+        return new ShardOptions(
+                limits,
+                settings.trackingEnabled(),
+                defaults.cacheBytes(),
+                defaults.timeoutMillis(),
+                Runtime.getRuntime().maxMemory() / FEED_HEAP_DIVISOR);
     }
 }

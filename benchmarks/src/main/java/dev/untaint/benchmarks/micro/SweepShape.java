@@ -87,7 +87,8 @@ enum SweepShape {
     private FeedItem createItem(int index, Random random) {
         if (this != NOTIFICATION) {
             Value clean = this == LEDGER ? Value.ABSENT : createValue(random);
-            return new FeedItem.Compensation(getKey(index), getField(index), index + 1L, clean, List.of());
+            return new FeedItem.Compensation(
+                    getKey(index), getField(index), index + 1L, clean, List.of(), this == LARGE ? LARGE_BYTES : 0);
         }
         long timeMillis = Ids.START_MILLIS + index;
         String payload = "{\"seller\":\"seller-" + random.nextInt(6_000) + "\",\"subject\":\"You earned "

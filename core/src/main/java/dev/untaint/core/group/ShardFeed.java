@@ -12,6 +12,9 @@ final class ShardFeed {
     /** The tracer adds chunks until this many wait, so the shard has work while a long call of the tracer runs. */
     private static final int BUFFERED_CHUNKS = 32;
 
+    /** A chunk with a large item is as large as that, so their size is bounded too. */
+    private static final int BUFFERED_BYTES = 4 << 20;
+
     private final GroupTerm term;
     private final int shardId;
     private final Stamp id;
@@ -39,7 +42,8 @@ final class ShardFeed {
     }
 
     boolean hasRoom() {
-        return unacknowledged.size() < BUFFERED_CHUNKS;
+        return unacknowledged.size() < BUFFERED_CHUNKS
+                && unacknowledged.stream().mapToLong(chunk -> chunk.length).sum() < BUFFERED_BYTES;
     }
 
     /** Returns whether the chunks so far carry all that the tracer has for the shard. */

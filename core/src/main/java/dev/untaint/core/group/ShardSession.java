@@ -201,13 +201,24 @@ final class ShardSession {
                         && stream.getState().endPosition() >= status.fencePosition());
     }
 
-    /** Returns whether the shard has its whole feed, and was alive at {@code aliveSinceMillis} or later. */
-    boolean isStaged(long aliveSinceMillis) {
-        return stream.isOffline()
+    /**
+     * Returns whether the shard has its whole feed, and was alive at {@code aliveSinceMillis} or later. An offline
+     * shard gets its feed after the commit, unless it {@code mustEvaluate} compensations, which could fail.
+     */
+    boolean isStaged(long aliveSinceMillis, boolean mustEvaluate) {
+        return (stream.isOffline() && !mustEvaluate)
                 || (feed != null
                         && feed.isDelivered()
-                        && getProblem().isEmpty()
+                        && (getProblem().isEmpty() || !getRefusal().isEmpty())
                         && stream.getHeardMillis() >= aliveSinceMillis);
+    }
+
+    /** Returns why the shard could never apply its whole feed, or an empty string. */
+    String getRefusal() {
+        return feed != null && feed.isDelivered() && status != null && status.problemPermanent()
+                ? shard.getName() + " cannot apply the repair: " + status.problem()
+                        + "; set or delete that field, or correct the operation, and then repair again"
+                : "";
     }
 
     long getProgress() {

@@ -15,6 +15,7 @@ import dev.untaint.core.trace.TraceJob;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,12 +211,17 @@ final class TraceRun {
         boolean started = startedRound == directive.round();
         List<String> waitingFor = new ArrayList<>();
         long progress = driver.getCallCount() + savedBatchCount;
+        String provisionalRefusal = driver.getOutput().provisionalRefusal();
         boolean awaitsStaging = isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE;
         if (awaitsStaging) {
+            Set<Integer> evaluatingShards = Set.copyOf(driver.getOutput().evaluatingShards());
             long aliveSinceMillis = attempt == null ? roundStartMillis - ALIVE_MILLIS : Long.MIN_VALUE;
             for (ShardSession session : sessions) {
                 progress += session.getProgress();
-                if ((attempt != null && !started) ? !session.isFenced(attempt) : !session.isStaged(aliveSinceMillis)) {
+                provisionalRefusal = provisionalRefusal.isEmpty() ? session.getRefusal() : provisionalRefusal;
+                if ((attempt != null && !started)
+                        ? !session.isFenced(attempt)
+                        : !session.isStaged(aliveSinceMillis, evaluatingShards.contains(session.getId()))) {
                     waitingFor.add(session.describe());
                 }
             }
@@ -230,7 +236,7 @@ final class TraceRun {
                 settled ? startedRound : 0,
                 exchange.getBatchCounts(),
                 driver.getOutput().counts(),
-                settled ? driver.getOutput().provisionalRefusal() : driver.getRefusal(),
+                settled ? provisionalRefusal : driver.getRefusal(),
                 new ControlMessage.Activity(progress, waitingFor));
     }
 }

@@ -143,6 +143,7 @@ public sealed interface StreamMessage extends Message {
      * @param loadedEpoch the last epoch that the shard has activated and needs no feed for
      * @param repairProgress increases while the shard applies compensations and resolves effects
      * @param problem why the shard cannot go on, such as an operation that its service lacks; else empty
+     * @param problemPermanent the staged chunks cannot be applied, however long the repair waits
      */
     @Tag(10)
     record ShardStatus(
@@ -155,6 +156,7 @@ public sealed interface StreamMessage extends Message {
             int loadedEpoch,
             long repairProgress,
             String problem,
+            boolean problemPermanent,
             PolicyStatus policy,
             LiveLoad load)
             implements FromShard {}

@@ -17,14 +17,35 @@ public sealed interface FeedItem {
      * Replaces the field's compensation. The clean value is {@code base} after {@code operations}.
      *
      * @param expectedVersion the position of the field's last write or compensation, or 0 if the field is absent
+     * @param realBytes the length of the field's real value, if that is a byte string
      */
     @Tag(0)
-    record Compensation(String key, String field, long expectedVersion, Value base, List<OperationCall> operations)
-            implements FeedItem {}
+    record Compensation(
+            String key, String field, long expectedVersion, Value base, List<OperationCall> operations, int realBytes)
+            implements FeedItem {
+        /** For the real and the clean value together. One record holds both, and an append has at most 40 MiB. */
+        public static final int MAX_CHANGE_BYTES = 38 << 20;
 
-    /** Appends surviving operations to the field's compensation, and replaces its expected version. */
+        /** Creates a compensation whose real value is no byte string, or does not matter. */
+        public Compensation(
+                String key, String field, long expectedVersion, Value base, List<OperationCall> operations) {
+            this(key, field, expectedVersion, base, operations, 0);
+        }
+
+        /** Returns the length of {@code value} if it is a byte string, else 0. */
+        public static int getContentBytes(Value value) {
+            return value instanceof Value.Bytes(byte[] content) ? content.length : 0;
+        }
+
+        /** Returns the size of the values that a compensation without operations loads and records. */
+        public long getChangeBytes() {
+            return (long) realBytes + getContentBytes(base);
+        }
+    }
+
+    /** Appends surviving operations to the field's compensation, and replaces its other components. */
     @Tag(1)
-    record Extension(String key, String field, long expectedVersion, List<OperationCall> operations)
+    record Extension(String key, String field, long expectedVersion, List<OperationCall> operations, int realBytes)
             implements FeedItem {}
 
     /** The field no longer needs a compensation. */

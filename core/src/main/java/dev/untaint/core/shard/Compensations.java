@@ -3,12 +3,11 @@ package dev.untaint.core.shard;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.StreamRecord.FieldChange;
-import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +15,8 @@ import org.slf4j.LoggerFactory;
  * Applies the compensations of an activated repair to a key, at its first access or for the {@link Sweep}. Owner thread
  * only. Each application is a record, which the next feed leaves out, so a crash neither repeats nor skips one. A key
  * that cannot be compensated stays inaccessible.
+ *
+ * <p>A key with several slices is left to the sweep. Its calls wait, and their timeouts restart with each slice.
  */
 final class Compensations {
     private static final Logger LOG = LoggerFactory.getLogger(Compensations.class);
@@ -25,6 +26,10 @@ final class Compensations {
     private final ShardContext context;
     private final int epoch;
     private final StagedFeed feed;
+    /** The keys with several slices for which a call has waited. */
+    private final Set<String> awaitedKeys = new HashSet<>();
+
+    private boolean awaitedSliceApplied;
     private String problem = "";
 
     Compensations(Session session, ShardContext context, int epoch, StagedFeed feed) {
@@ -35,20 +40,55 @@ final class Compensations {
     }
 
     String getProblem() {
-        return problem;
+        return problem.isEmpty() ? feed.getProblem() : problem;
     }
 
-    /** Compensates an unlocked key, if it needs that. Returns false if that is impossible. */
+    boolean hasAwaitedKeys() {
+        return !awaitedKeys.isEmpty();
+    }
+
+    /** Compensates an unlocked key, if it needs that. Returns false if the caller must wait. */
     boolean compensate(KeyState key) {
-        Map<String, Compensation> fields = feed.getCompensations(key.key);
-        if (fields.isEmpty()) {
+        if (feed.hasFailure(key.key)) {
+            return false;
+        }
+        StagedCompensations staged = feed.getCompensations();
+        List<Compensation> remainder = staged.findRemainder(key.key);
+        if (remainder == null) {
+            if (awaitedKeys.add(key.key)) {
+                staged.prioritizeKey(key.key);
+                session.repair.startWorkIfReleased();
+            }
+            return false;
+        }
+        if (remainder.isEmpty()) {
             return true;
         }
-        boolean applied = apply(key, List.copyOf(fields.values()));
+        boolean applied = apply(key, remainder);
         if (applied) {
-            feed.removeCompensations(key.key);
+            staged.removeRemainder(key.key, remainder);
         }
         return applied;
+    }
+
+    /** The sweep has applied one of several slices of a key. */
+    void onSliceApplied(Slice slice) {
+        awaitedSliceApplied |= awaitedKeys.contains(slice.key());
+        if (!feed.getCompensations().isKeyPending(slice) && awaitedKeys.remove(slice.key())) {
+            session.execute(session.admission::retryParkedCalls);
+        }
+    }
+
+    void onTick(long nowMillis) {
+        if (!awaitedSliceApplied) {
+            return;
+        }
+        awaitedSliceApplied = false;
+        for (Call call : session.calls.getCalls()) {
+            if (call.state == Call.State.ADMITTING && awaitedKeys.contains(call.key)) {
+                call.deadlineMillis = Math.max(call.deadlineMillis, nowMillis + context.options.timeoutMillis());
+            }
+        }
     }
 
     /** Appends and caches the changes of an unlocked key. Returns false, and changes nothing, if that is impossible. */
@@ -61,7 +101,7 @@ final class Compensations {
                 loader.flush();
             }
             for (Compensation compensation : compensations) {
-                changes.add(evaluate(key, compensation));
+                changes.add(createChange(key, compensation));
             }
         } catch (StepException error) {
             if (problem.isEmpty()) {
@@ -77,35 +117,16 @@ final class Compensations {
         return true;
     }
 
-    private FieldChange evaluate(KeyState key, Compensation compensation) {
+    private static FieldChange createChange(KeyState key, Compensation compensation) {
         String field = compensation.field();
         long version = key.getVersion(field);
         if (version != compensation.expectedVersion()) {
-            throw createProblem(
-                    compensation, "has version " + version + ", expected " + compensation.expectedVersion());
+            throw new StepException(
+                    Outcome.UNAVAILABLE,
+                    "field " + field + " of key " + key.key + " has version " + version + ", expected "
+                            + compensation.expectedVersion());
         }
-        return new FieldChange(field, key.getValue(field), computeCleanValue(context.code, compensation));
-    }
-
-    /** Throws {@link StepException} if an operation is unknown or fails. Any thread may call it. */
-    static Value computeCleanValue(ServiceCode code, Compensation compensation) {
-        Value value = compensation.base();
-        for (FeedItem.OperationCall call : compensation.operations()) {
-            if (!code.hasOperation(call.operation())) {
-                throw createProblem(compensation, "needs operation " + call.operation() + ", which the service lacks");
-            }
-            try {
-                value = code.applyOperation(call.operation(), value, call.argument());
-            } catch (RuntimeException error) {
-                throw createProblem(compensation, "needs operation " + call.operation() + ", which failed: " + error);
-            }
-        }
-        return value;
-    }
-
-    private static StepException createProblem(Compensation compensation, String problem) {
-        return new StepException(
-                Outcome.UNAVAILABLE, "field " + compensation.field() + " of key " + compensation.key() + " " + problem);
+        return new FieldChange(field, key.getValue(field), compensation.base());
     }
 
     private void appendChanges(KeyState key, List<FieldChange> changes) {

@@ -15,12 +15,14 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The compensations of keys that have only a few, and no operations. They stay encoded in their chunks, and are found
- * through primitive arrays: as objects, copying them would dominate the collector's pauses. Owner thread only.
+ * through primitive arrays: as objects, copying them would dominate the collector's pauses. Only the owner thread
+ * changes them.
  *
  * <p>An item is one compensation of the feed. The items of a key form a chain, whose newest item stands for the key.
  */
@@ -28,6 +30,7 @@ final class EncodedCompensations {
     static final Codec<FeedItem> ITEM_CODEC = Codecs.get(FeedItem.class);
     static final int NONE = -1;
     private static final int MAX_CHAIN_LENGTH = 8;
+    private static final int INDEX_BYTES_PER_ITEM = 50;
 
     /** The index is split into tables, so that no rehash stalls the owner thread. */
     private static final int TABLE_BITS = 6;
@@ -48,6 +51,11 @@ final class EncodedCompensations {
     private final @Nullable Long2IntOpenHashMap[] tables = new Long2IntOpenHashMap[1 << TABLE_BITS];
 
     private int pendingCount;
+    private long chunkBytes;
+
+    long getAllocatedBytes() {
+        return chunkBytes + (long) addresses.size() * INDEX_BYTES_PER_ITEM;
+    }
 
     boolean hasPendingKeys() {
         return pendingCount > 0;
@@ -74,12 +82,27 @@ final class EncodedCompensations {
         }
         if (chunks.isEmpty() || chunks.getLast() != chunk) {
             chunks.add(chunk);
+            chunkBytes += chunk.length;
         }
         table.put(hash, addresses.size());
         pendingItems.set(addresses.size());
         addresses.add((chunks.size() - 1L) << Integer.SIZE | offset);
         previousItems.add(previous);
         return true;
+    }
+
+    /** A null {@code field} stands for any. */
+    boolean contains(String key, @Nullable String field) {
+        return findPendingItem(key, field) != NONE;
+    }
+
+    @Nullable Compensation find(String key, String field) {
+        int item = findPendingItem(key, field);
+        return item == NONE ? null : decodeItem(item);
+    }
+
+    void forEachCompensation(Consumer<Compensation> visitor) {
+        pendingItems.stream().forEach(item -> decodeChain(item).forEach(visitor));
     }
 
     /** Removes and returns the pending compensations of {@code key}. */
@@ -144,13 +167,36 @@ final class EncodedCompensations {
         };
     }
 
+    /** Decodes no value. */
+    private int findPendingItem(String key, @Nullable String field) {
+        int newest = pendingCount == 0 ? NONE : findItem(key);
+        if (newest == NONE || !isPending(newest)) {
+            return NONE;
+        }
+        ByteReader reader = new ByteReader(chunks.getFirst());
+        for (int item = newest; item != NONE; item = previousItems.getInt(item)) {
+            positionReader(item, reader);
+            reader.readByte();
+            if (reader.readString().equals(key)
+                    && (field == null || reader.readString().equals(field))) {
+                return item;
+            }
+        }
+        return NONE;
+    }
+
     private int findItem(String key) {
         long hash = ByteSlice.computeHash(0, key);
-        return getTable(hash).get(hash);
+        Long2IntOpenHashMap table = tables[getTableIndex(hash)];
+        return table == null ? NONE : table.get(hash);
+    }
+
+    private static int getTableIndex(long hash) {
+        return (int) (hash >>> (Long.SIZE - TABLE_BITS));
     }
 
     private Long2IntOpenHashMap getTable(long hash) {
-        int index = (int) (hash >>> (Long.SIZE - TABLE_BITS));
+        int index = getTableIndex(hash);
         Long2IntOpenHashMap table = tables[index];
         if (table == null) {
             table = new Long2IntOpenHashMap();

@@ -79,8 +79,9 @@ final class Inspector {
         List<String> violations = new ArrayList<>();
         for (FeedItem.Compensation compensation : preview.compensations()) {
             try {
-                values.add(new CleanValue(Compensations.computeCleanValue(context.code, compensation)));
-            } catch (StepException error) {
+                values.add(new CleanValue(
+                        CleanValues.evaluate(context.code, compensation).base()));
+            } catch (CleanValues.EvaluationException error) {
                 values.add(new CleanValue(null));
                 violations.add(String.valueOf(error.getMessage()));
             }

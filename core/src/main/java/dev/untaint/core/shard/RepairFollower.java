@@ -61,7 +61,8 @@ final class RepairFollower {
     RepairFollower(Session session, ShardContext context) {
         this.session = session;
         this.context = context;
-        feed = new StagedFeed(context.code);
+        context.feedStore.closeAllFeeds(); // Those of the previous session.
+        feed = new StagedFeed(session, context);
     }
 
     int getEpoch() {
@@ -81,6 +82,11 @@ final class RepairFollower {
         return directive != null && (directive.fence() != null || directive.epoch() > loadedEpoch);
     }
 
+    /** Returns whether calls wait for the work of the activated repair. */
+    boolean isWorkAwaited() {
+        return isHoldingCommands() || (work != null && work.compensations.hasAwaitedKeys());
+    }
+
     boolean isUnderRepair(String key, List<Op> reads) {
         return feedRestarted || feed.isObserved(key, reads);
     }
@@ -89,7 +95,7 @@ final class RepairFollower {
         return work != null && work.resolver.isUnresolved(effectId);
     }
 
-    /** Brings an unlocked key to the current epoch. Returns false if that is impossible. */
+    /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
     boolean compensate(KeyState key) {
         return work == null || work.compensations.compensate(key);
     }
@@ -129,7 +135,8 @@ final class RepairFollower {
         feedRestarted |= directive == null || (feedChanged && feedId != null);
         if (feedChanged) {
             feedId = nextFeedId;
-            feed = new StagedFeed(context.code);
+            feed.close();
+            feed = new StagedFeed(session, context);
         }
         directive = next;
         session.policy.onPolicy(next.policy());
@@ -137,9 +144,13 @@ final class RepairFollower {
     }
 
     void onChunk(StreamMessage.FeedChunk chunk) {
-        if (chunk.feedId().equals(feedId) && chunk.index() == feed.getChunkCount()) {
-            feed.addChunk(chunk.items(), session.effects::isKnownAsExecuted);
+        if (chunk.feedId().equals(feedId)) {
+            feed.addChunk(chunk.index(), chunk.items());
         }
+        advance();
+    }
+
+    void onChunksStaged() {
         advance();
     }
 
@@ -164,10 +175,10 @@ final class RepairFollower {
 
     /**
      * The held calls go before the sweep, and the finish record must follow the last hold for it to be reported. Calls
-     * that a later epoch holds wait for this work, so it cannot wait for them.
+     * that a later epoch holds, or whose key has several slices, wait for this work, so it cannot wait for them.
      */
-    private void startWorkIfReleased() {
-        if (work != null && !workStarted && (isHoldingCommands() || !session.holds.hasBacklog())) {
+    void startWorkIfReleased() {
+        if (work != null && !workStarted && (isWorkAwaited() || !session.holds.hasBacklog())) {
             workStarted = true;
             work.start();
         }
@@ -199,13 +210,13 @@ final class RepairFollower {
             return;
         }
         Feed announced = current.feed();
-        StagedFeed committed = new StagedFeed(context.code);
+        StagedFeed committed = new StagedFeed(session, context);
         if (announced != null && announced.epoch() == next) {
             if (announced.finalChunkCount() != feed.getChunkCount()) {
                 return;
             }
             committed = feed;
-            feed = new StagedFeed(context.code);
+            feed = new StagedFeed(session, context);
             feedId = null;
         }
         Commit commit = current.commits().stream()
@@ -252,8 +263,9 @@ final class RepairFollower {
                 feedId,
                 feed.getChunkCount(),
                 loadedEpoch,
-                progress + session.recovery.getPageCount(),
+                progress + session.recovery.getPageCount() + feed.getDiskWriteCount(),
                 problem.isEmpty() ? feed.getProblem() : problem,
+                problem.isEmpty() && feed.isProblemPermanent(),
                 session.policy.reportStatus(),
                 session.ingress.loadMeter.getLoad(getWorkShare())));
     }

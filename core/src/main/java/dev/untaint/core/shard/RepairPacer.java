@@ -97,8 +97,7 @@ final class RepairPacer {
 
     private void endPause() {
         long pauseMillis = context.getMonotonicMillis() - pauseStartMillis;
-        // Held commands wait for this work, if they belong to a later repair.
-        WorkShare share = session.repair.isHoldingCommands() ? WorkShare.FULL : session.repair.getWorkShare();
+        WorkShare share = session.repair.isWorkAwaited() ? WorkShare.FULL : session.repair.getWorkShare();
         long delayMillis = share.getPauseMillis(sliceMillis + Math.min(pauseMillis, MAX_SLICE_MILLIS));
         if (delayMillis == 0) {
             startSlice(pauseMillis);

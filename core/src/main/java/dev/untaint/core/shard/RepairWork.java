@@ -29,12 +29,12 @@ final class RepairWork {
         this.feed = feed;
         pacer = new RepairPacer(session, context, this::runWork);
         compensations = new Compensations(session, context, epoch, feed);
-        sweep = new Sweep(session, context, feed, compensations, pacer);
+        sweep = new Sweep(session, context, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(session, context, epoch, feed.getEffects(), pacer);
     }
 
     void start() {
-        session.cache.addOverlay(feed.getEncoded());
+        session.cache.addOverlay(feed.getCompensations().getEncoded());
         // Scheduled, so that the calls that the fence held go first.
         session.schedule(0, () -> {
             session.queryBuffer.discardAttemptsBefore(epoch);
@@ -49,6 +49,7 @@ final class RepairWork {
 
     void onTick(long nowMillis) {
         sweep.onTick();
+        compensations.onTick(nowMillis);
         resolver.onTick(nowMillis);
         pacer.resumeWork();
     }
@@ -64,6 +65,7 @@ final class RepairWork {
     private void finishIfDone() {
         if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone()) {
             finished = true;
+            feed.close();
             LOG.info("Applied the repair of epoch {} in {} ms", epoch, context.getMonotonicMillis() - startMillis);
             session.stream.append(new StreamRecord.RepairFinished(epoch, session.holds.takeTimedOutRequestIds()));
             session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
@@ -72,6 +74,6 @@ final class RepairWork {
     }
 
     private void removeOverlayWhenStored() {
-        session.storeWriter.submit(feed::getEncoded, session.cache::removeOverlay);
+        session.storeWriter.submit(feed.getCompensations()::getEncoded, session.cache::removeOverlay);
     }
 }

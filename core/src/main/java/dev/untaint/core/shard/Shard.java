@@ -13,6 +13,7 @@ import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.store.FailedStoreException;
+import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Store;
 import java.util.List;
 import java.util.Objects;
@@ -66,6 +67,7 @@ public final class Shard {
     private long standbyUntilMillis = Long.MIN_VALUE;
     private @Nullable Runnable onStopped;
 
+    /** Creates a shard that has no disk for feeds. */
     public Shard(
             ShardInfo info,
             Topology topology,
@@ -73,7 +75,19 @@ public final class Shard {
             Environment environment,
             Store store,
             ServiceCode code) {
-        context = new ShardContext(info, topology, options, environment, store, code);
+        this(info, topology, options, environment, store, new InMemoryStore(), code);
+    }
+
+    /** {@code feedStore} is empty, and takes the feeds that exceed {@link ShardOptions#feedMemoryBytes}. */
+    public Shard(
+            ShardInfo info,
+            Topology topology,
+            ShardOptions options,
+            Environment environment,
+            Store store,
+            Store feedStore,
+            ServiceCode code) {
+        context = new ShardContext(info, topology, options, environment, store, feedStore, code);
         storeWriter = new StoreWriter(context, this::rebuildStore);
         processId = environment.random().nextLong();
         session = new Session(context, storeWriter, this::rebuildStore);

@@ -15,6 +15,7 @@ final class ShardContext {
     final ShardOptions options;
     final Environment environment;
     final Store store;
+    final FeedStore feedStore;
     final ServiceCode code;
     final EventQueue events = new EventQueue();
     final RemoteClock clusterClock = new RemoteClock();
@@ -33,12 +34,14 @@ final class ShardContext {
             ShardOptions options,
             Environment environment,
             Store store,
+            Store feedStore,
             ServiceCode code) {
         this.info = info;
         this.topology = topology;
         this.options = options;
         this.environment = environment;
         this.store = store;
+        this.feedStore = new FeedStore(this, feedStore);
         this.code = code;
         ids = new IdGenerator(info.id());
         group = new GroupLink(environment.network(), info.group());

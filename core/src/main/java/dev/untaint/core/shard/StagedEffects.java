@@ -4,21 +4,30 @@ import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members' effects of a feed, compressed in batches. An effect that has been executed and has no compensator can
- * only become irreversible, so its batch is already what the repair will append. Owner thread only.
+ * only become irreversible, so its batch is already what the repair will append. Only the owner thread changes them.
  */
 final class StagedEffects {
-    private final ServiceCode code;
-    private final BatchQueue irreversible = new BatchQueue();
-    private final BatchQueue undecided = new BatchQueue();
+    private static final int BYTES_PER_ID = 24;
 
-    /** Undecided effects that are too large for a batch, or whose batch has been decoded. */
+    private final ServiceCode code;
+    private final BatchQueue irreversible = new BatchQueue(SpilledFeed.Table.IRREVERSIBLE_EFFECTS);
+    private final BatchQueue undecided = new BatchQueue(SpilledFeed.Table.UNDECIDED_EFFECTS);
+    /** Each element is one encoded effect, which is too large for a batch. */
+    private final BatchQueue large = new BatchQueue(SpilledFeed.Table.LARGE_EFFECT);
+    /** The rest of the last batch of undecided effects that was taken. */
     private final ArrayDeque<MemberEffect> decoded = new ArrayDeque<>();
 
-    private final LongOpenHashSet unexecutedIds = new LongOpenHashSet();
+    private LongOpenHashSet unexecutedIds = new LongOpenHashSet();
+    /** Has the earlier batches and ids, if the feed is on disk. */
+    private @Nullable SpilledFeed disk;
+
+    private long batchBytes;
 
     StagedEffects(ServiceCode code) {
         this.code = code;
@@ -31,17 +40,47 @@ final class StagedEffects {
             unexecutedIds.add(effect.effectId());
         }
         if (!EffectBatch.accepts(effect)) {
-            decoded.add(effect);
+            large.addBatch(EncodedCompensations.ITEM_CODEC.encode(effect));
         } else if (executed && !code.hasCompensator(effect.type())) {
-            irreversible.add(effect);
+            irreversible.addEffect(effect);
         } else {
-            undecided.add(effect);
+            undecided.addEffect(effect);
         }
+    }
+
+    /** Only before the activation. */
+    long getAllocatedBytes() {
+        return batchBytes + (long) unexecutedIds.size() * BYTES_PER_ID;
+    }
+
+    /** Writes the full batches and the ids. A background thread calls it, while nothing changes. */
+    void writeTo(SpilledFeed target, SpilledFeed.Writer writer) {
+        for (BatchQueue queue : List.of(irreversible, undecided, large)) {
+            long index = queue.writtenCount;
+            for (byte[] batch : queue.fullBatches) {
+                writer.put(target.createKey(queue.table, index++), batch);
+            }
+        }
+        unexecutedIds
+                .longStream()
+                .forEach(id -> writer.put(target.createKey(SpilledFeed.Table.PENDING_EFFECT, id), new byte[0]));
+    }
+
+    /** Frees what {@link #writeTo} has written. */
+    void onWritten(SpilledFeed target) {
+        disk = target;
+        for (BatchQueue queue : List.of(irreversible, undecided, large)) {
+            queue.writtenCount += queue.fullBatches.size();
+            queue.fullBatches.clear();
+        }
+        unexecutedIds = new LongOpenHashSet();
+        batchBytes = 0;
     }
 
     /** Returns whether {@code effectId} is a member's, and was not known as executed when it was staged. */
     boolean wasPending(long effectId) {
-        return unexecutedIds.contains(effectId);
+        return unexecutedIds.contains(effectId)
+                || (disk != null && disk.store.get(disk.createKey(SpilledFeed.Table.PENDING_EFFECT, effectId)) != null);
     }
 
     boolean hasIrreversible() {
@@ -53,32 +92,50 @@ final class StagedEffects {
     }
 
     boolean hasUndecided() {
-        return !decoded.isEmpty() || !undecided.isEmpty();
+        return !decoded.isEmpty() || !large.isEmpty() || !undecided.isEmpty();
     }
 
     MemberEffect takeUndecided() {
+        if (!large.isEmpty()) {
+            return (MemberEffect) EncodedCompensations.ITEM_CODEC.decode(large.takeBatch());
+        }
         if (decoded.isEmpty()) {
             EffectBatch.forEachEffect(undecided.takeBatch(), decoded::add);
         }
         return decoded.removeFirst();
     }
 
-    private static final class BatchQueue {
+    private final class BatchQueue {
+        private final SpilledFeed.Table table;
         private final ArrayDeque<byte[]> fullBatches = new ArrayDeque<>();
         private final EffectBatch last = new EffectBatch();
+        private long writtenCount;
+        private long readCount;
 
-        void add(MemberEffect effect) {
+        BatchQueue(SpilledFeed.Table table) {
+            this.table = table;
+        }
+
+        void addEffect(MemberEffect effect) {
             last.add(effect);
             if (last.isFull()) {
-                fullBatches.add(last.drain());
+                addBatch(last.drain());
             }
         }
 
+        void addBatch(byte[] batch) {
+            fullBatches.add(batch);
+            batchBytes += batch.length;
+        }
+
         boolean isEmpty() {
-            return fullBatches.isEmpty() && last.isEmpty();
+            return readCount == writtenCount && fullBatches.isEmpty() && last.isEmpty();
         }
 
         byte[] takeBatch() {
+            if (disk != null && readCount < writtenCount) {
+                return disk.readEntry(disk.createKey(table, readCount++));
+            }
             return fullBatches.isEmpty() ? last.drain() : fullBatches.removeFirst();
         }
     }

@@ -1,217 +1,243 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
-import dev.untaint.core.repair.FeedItem.OperationCall;
+import dev.untaint.core.repair.FeedItem.MemberEffect;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongPredicate;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What a repair has staged on this shard: compensations by key, and members' effects. It is only in memory; after a
- * crash the group sends a new feed. The activation takes it over as it is, and the sweep empties it.
+ * What a repair has staged on this shard: compensations and members' effects. After a crash the group sends a new feed.
+ * The activation takes it over as it is, and the sweep empties it.
  *
- * <p>A key's compensations are either all encoded or all decoded. They are decoded when they become many, have
- * operations, or are used.
+ * <p>A chunk counts as staged only when its operations are evaluated and, beyond the memory budget, the feed is on disk.
+ * So whatever would keep the shard from applying the feed is known before the commit. Both run in the background, for
+ * one chunk at a time, during which the owner thread changes nothing.
  */
 final class StagedFeed {
-    /** A key for the sweep. {@code item} is {@link EncodedCompensations#NONE} if its compensations are decoded. */
-    record StagedKey(String key, int item, List<Compensation> compensations) {
-        boolean isEncoded() {
-            return item != EncodedCompensations.NONE;
-        }
-    }
+    private static final Logger LOG = LoggerFactory.getLogger(StagedFeed.class);
+    private static final long RETRY_MILLIS = 1_000;
+    /** Further chunks are dropped, and sent again. */
+    private static final long MAX_QUEUED_BYTES = 8 << 20;
+    /** Failures stay in memory. Staging stops when they exceed the memory budget by this much. */
+    private static final long FAILURE_MARGIN_BYTES = 4 << 20;
 
-    private final ServiceCode code;
-    private final EncodedCompensations encoded = new EncodedCompensations();
-    private final Map<String, Map<String, Compensation>> decoded = new HashMap<>();
-    /** The decoded keys that the sweep has yet to visit. Some may have no compensations left. */
-    private final ArrayDeque<String> unsweptKeys = new ArrayDeque<>();
-
+    private final Session session;
+    private final ShardContext context;
     private final StagedEffects effects;
-    /** By key and field: an operation that the compensation needs and the service lacks. */
-    private final LinkedHashMap<List<String>, String> missingOperations = new LinkedHashMap<>();
+    private final FeedFailures failures = new FeedFailures();
+    /** The first one is being staged. */
+    private final ArrayDeque<byte[]> queuedChunks = new ArrayDeque<>();
 
+    private StagedCompensations compensations = new StagedCompensations(null);
+    private @Nullable SpilledFeed disk;
+    private String diskProblem = "";
+    private long queuedBytes;
     private long chunkCount;
-    private int[] sweepOrder = new int[0];
-    private int sweptCount;
+    private boolean inBackground;
+    private boolean closed;
 
-    StagedFeed(ServiceCode code) {
-        this.code = code;
-        effects = new StagedEffects(code);
+    StagedFeed(Session session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+        effects = new StagedEffects(context.code);
     }
 
+    /** Returns the number of staged chunks. */
     long getChunkCount() {
         return chunkCount;
     }
 
-    /** {@code chunk} is in the format of {@link FeedItem#CHUNK_CODEC}. */
-    void addChunk(byte[] chunk, LongPredicate isEffectExecuted) {
-        chunkCount++;
-        ByteReader reader = new ByteReader(chunk);
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            int offset = reader.getPosition();
-            switch (EncodedCompensations.ITEM_CODEC.read(reader)) {
-                case Compensation compensation -> {
-                    String key = compensation.key();
-                    if (!compensation.operations().isEmpty()
-                            || decoded.containsKey(key)
-                            || !encoded.tryAdd(key, chunk, offset)) {
-                        missingOperations.remove(List.of(key, compensation.field()));
-                        putDecoded(compensation, compensation.operations());
-                    }
-                }
-                case FeedItem.Extension extension -> extend(extension);
-                case FeedItem.Withdrawal(String key, String field) -> withdraw(key, field);
-                case FeedItem.MemberEffect effect -> effects.add(effect, isEffectExecuted);
-            }
-        }
+    long getDiskWriteCount() {
+        return disk == null ? 0 : disk.getWriteCount();
     }
 
-    private void extend(FeedItem.Extension extension) {
-        Compensation previous = getCompensations(extension.key()).get(extension.field());
-        if (previous == null) {
-            throw new IllegalStateException(
-                    "the feed extends field " + extension.field() + ", which has no compensation");
-        }
-        // The decoder's list belongs to this feed, and copying it for each extension would take quadratic time.
-        previous.operations().addAll(extension.operations());
-        putDecoded(
-                new Compensation(
-                        previous.key(),
-                        previous.field(),
-                        extension.expectedVersion(),
-                        previous.base(),
-                        previous.operations()),
-                extension.operations());
+    /** The result is final once all chunks are staged. */
+    StagedCompensations getCompensations() {
+        return compensations;
     }
 
-    private void withdraw(String key, String field) {
-        missingOperations.remove(List.of(key, field));
-        Map<String, Compensation> fields = getCompensations(key);
-        if (fields.containsKey(field)) {
-            fields.remove(field);
-        }
-        if (fields.isEmpty()) {
-            decoded.remove(key);
-        }
-    }
-
-    private void putDecoded(Compensation compensation, List<OperationCall> newOperations) {
-        String key = compensation.key();
-        Map<String, Compensation> fields = getCompensations(key);
-        if (fields.isEmpty()) {
-            fields = new LinkedHashMap<>();
-            decoded.put(key, fields);
-            unsweptKeys.add(key);
-        }
-        fields.put(compensation.field(), compensation);
-        for (OperationCall call : newOperations) {
-            if (!code.hasOperation(call.operation())) {
-                missingOperations.put(List.of(key, compensation.field()), call.operation());
-            }
-        }
+    StagedEffects getEffects() {
+        return effects;
     }
 
     /** Returns why the feed cannot be applied, or an empty string. */
     String getProblem() {
-        return missingOperations.isEmpty()
-                ? ""
-                : "the service has no operation "
-                        + missingOperations.firstEntry().getValue();
+        Exception failure = failures.findFirst();
+        return failure == null ? diskProblem : String.valueOf(failure.getMessage());
+    }
+
+    /** Returns whether waiting does not help against {@link #getProblem}. */
+    boolean isProblemPermanent() {
+        CleanValues.EvaluationException failure = failures.findFirst();
+        return failure != null && !failure.isOperationMissing;
+    }
+
+    boolean hasFailure(String key) {
+        return failures.contains(key, null);
+    }
+
+    boolean hasCompensations() {
+        return !compensations.isEmpty() || failures.findFirst() != null;
     }
 
     /** Returns whether {@code reads} of {@code key} observe a field that has a compensation. */
     boolean isObserved(String key, List<Op> reads) {
-        Map<String, Compensation> fields = getCompensations(key);
-        if (fields.isEmpty()) {
-            return false;
-        }
         // Linking a lambda here would deoptimize every step at the start of the first repair.
-        for (Op read : reads) {
-            if (!(read instanceof Op.FieldOp op) || fields.containsKey(op.field())) {
+        for (int index = 0; chunkCount > 0 && index < reads.size(); index++) {
+            String field = reads.get(index) instanceof Op.FieldOp op ? op.field() : null;
+            if (compensations.contains(key, field) || failures.contains(key, field)) {
                 return true;
             }
         }
         return false;
     }
 
-    boolean hasCompensations() {
-        return !decoded.isEmpty() || encoded.hasPendingKeys();
-    }
-
-    /** Returns the compensations of {@code key} by field. */
-    Map<String, Compensation> getCompensations(String key) {
-        Map<String, Compensation> fields = decoded.get(key);
-        if (fields != null) {
-            return fields;
+    /** Ignores any chunk but the next. {@code chunk} is in the format of {@link FeedItem#CHUNK_CODEC}. */
+    void addChunk(long index, byte[] chunk) {
+        if (index == chunkCount + queuedChunks.size() && queuedBytes < MAX_QUEUED_BYTES) {
+            queuedChunks.add(chunk);
+            queuedBytes += chunk.length;
+            stageQueuedChunks();
         }
-        List<Compensation> compensations = encoded.remove(key);
-        if (compensations.isEmpty()) {
-            return Map.of();
+    }
+
+    /** Frees the disk space of a feed that has been replaced or applied. */
+    void close() {
+        closed = true;
+        if (disk != null) {
+            disk.close();
         }
-        fields = new LinkedHashMap<>(4);
-        for (Compensation compensation : compensations) {
-            fields.put(compensation.field(), compensation);
-        }
-        decoded.put(key, fields);
-        unsweptKeys.add(key);
-        return fields;
     }
 
-    /** For a key that {@link #getCompensations} has returned. */
-    void removeCompensations(String key) {
-        decoded.remove(key);
-    }
-
-    EncodedCompensations getEncoded() {
-        return encoded;
-    }
-
-    /** Takes the result of {@link EncodedCompensations#createSortTask}. Until then the sweep gets only decoded keys. */
-    void setSweepOrder(int[] items) {
-        sweepOrder = items;
-    }
-
-    /** Returns the next pending key for the sweep, or null if there is none now. */
-    @Nullable StagedKey takeUnsweptKey() {
-        for (String key = unsweptKeys.poll(); key != null; key = unsweptKeys.poll()) {
-            Map<String, Compensation> fields = decoded.get(key);
-            if (fields != null) {
-                return new StagedKey(key, EncodedCompensations.NONE, List.copyOf(fields.values()));
+    private void stageQueuedChunks() {
+        while (!inBackground
+                && !queuedChunks.isEmpty()
+                && failures.getAllocatedBytes() - FAILURE_MARGIN_BYTES < context.options.feedMemoryBytes()) {
+            DecodedChunk chunk = new DecodedChunk(queuedChunks.getFirst());
+            if (chunk.needsEvaluation()) {
+                inBackground = true;
+                session.submit(
+                        () -> chunk.evaluate(context.code, this::findState),
+                        changes -> resumeStaging(() -> stageChunk(chunk, changes)),
+                        error -> resumeStaging(() -> {
+                            throw error;
+                        }));
+            } else {
+                stageChunk(chunk, chunk.evaluate(context.code, this::findState));
             }
         }
-        while (sweptCount < sweepOrder.length) {
-            int item = sweepOrder[sweptCount++];
-            if (encoded.isPending(item)) {
-                List<Compensation> compensations = encoded.decodeChain(item);
-                return new StagedKey(compensations.getFirst().key(), item, compensations);
+    }
+
+    /** Continues with {@code action} after a background task. */
+    private void resumeStaging(Runnable action) {
+        if (!closed) {
+            inBackground = false;
+            action.run();
+            stageQueuedChunks();
+            session.repair.onChunksStaged();
+        }
+    }
+
+    private DecodedChunk.FieldState findState(DecodedChunk.FieldId id) {
+        return new DecodedChunk.FieldState(
+                compensations.find(id.key(), id.field()), failures.find(id.key(), id.field()));
+    }
+
+    private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
+        for (MemberEffect effect : chunk.effects) {
+            effects.add(effect, session.effects::isKnownAsExecuted);
+        }
+        SpilledCompensations spilled = compensations.getSpilled();
+        for (DecodedChunk.Change change : changes) {
+            failures.put(change.id().key(), change.id().field(), change.state().failure());
+            if (spilled == null) {
+                applyInMemory(chunk, change);
             }
         }
-        return null;
-    }
-
-    /** Returns false once the key has been compensated, or has been decoded, which queues it for the sweep again. */
-    boolean isPending(StagedKey staged) {
-        return staged.isEncoded() ? encoded.isPending(staged.item()) : decoded.containsKey(staged.key());
-    }
-
-    /** The records up to {@code position} have applied the compensations of a pending key. */
-    void markApplied(StagedKey staged, long position) {
-        if (staged.isEncoded()) {
-            encoded.markApplied(staged.item(), position);
+        if (spilled != null) {
+            writeToDisk(spilled, writer -> changes.forEach(change -> applyOnDisk(spilled, writer, change)));
+        } else if (compensations.getAllocatedBytes() + effects.getAllocatedBytes()
+                > context.options.feedMemoryBytes()) {
+            moveToDisk();
         } else {
-            removeCompensations(staged.key());
+            finishChunk();
         }
     }
 
-    StagedEffects getEffects() {
-        return effects;
+    private void applyInMemory(DecodedChunk chunk, DecodedChunk.Change change) {
+        Compensation compensation = change.state().compensation();
+        if (compensation == null) {
+            compensations.remove(change.id().key(), change.id().field());
+        } else if (change.offset() < 0) {
+            compensations.putDecoded(compensation);
+        } else {
+            compensations.putEncoded(compensation, chunk.bytes, change.offset());
+        }
+    }
+
+    private static void applyOnDisk(
+            SpilledCompensations spilled, SpilledFeed.Writer writer, DecodedChunk.Change change) {
+        Compensation compensation = change.state().compensation();
+        if (compensation == null) {
+            spilled.remove(writer, change.id().key(), change.id().field());
+        } else {
+            spilled.put(writer, compensation);
+        }
+    }
+
+    private void moveToDisk() {
+        LOG.info(
+                "{} moves a feed of more than {} bytes to its disk",
+                context.info.getName(),
+                context.options.feedMemoryBytes());
+        disk = context.feedStore.openFeed();
+        SpilledCompensations spilled = new SpilledCompensations(disk);
+        writeToDisk(
+                spilled,
+                writer -> compensations.forEachCompensation(compensation -> spilled.put(writer, compensation)));
+    }
+
+    /** Runs {@code work} until it succeeds, and moves the effects to the disk with it. */
+    private void writeToDisk(SpilledCompensations spilled, Consumer<SpilledFeed.Writer> work) {
+        SpilledFeed target = Objects.requireNonNull(disk);
+        inBackground = true;
+        target.write(
+                work.andThen(writer -> effects.writeTo(target, writer)),
+                error -> session.execute(() -> resumeStaging(() -> {
+                    if (error == null) {
+                        diskProblem = "";
+                        compensations = new StagedCompensations(spilled);
+                        effects.onWritten(target);
+                        finishChunk();
+                    } else {
+                        onWriteFailed(error, () -> writeToDisk(spilled, work));
+                    }
+                })));
+    }
+
+    private void onWriteFailed(RuntimeException error, Runnable retry) {
+        LOG.error("{} cannot write a feed to its disk", context.info.getName(), error);
+        diskProblem = "the feed exceeds the memory budget, and cannot be written to disk: " + error.getMessage();
+        inBackground = true;
+        session.schedule(
+                RETRY_MILLIS,
+                () -> resumeStaging(() -> {
+                    if (StoreWriter.isCorruption(error)) {
+                        throw error; // The next session gets a new feed.
+                    }
+                    retry.run();
+                }));
+    }
+
+    private void finishChunk() {
+        queuedBytes -= queuedChunks.removeFirst().length;
+        chunkCount++;
     }
 }

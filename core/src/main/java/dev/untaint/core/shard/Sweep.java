@@ -1,46 +1,50 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.shard.StagedFeed.StagedKey;
+import dev.untaint.core.repair.FeedItem.Compensation;
+import dev.untaint.core.store.StoredField;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compensates the keys that no call accesses. It takes them in the store's order, loads batches of them on background
- * threads, and applies those on the owner thread. A crash loses its state, and the next feed has what is left.
+ * Compensates the keys that no call accesses, and those with several slices. It takes them in the store's order, loads
+ * batches of them on background threads, and applies those on the owner thread. A crash loses its state, and the next
+ * feed has what is left.
  *
  * <p>A key that is not cached has no step that the store lacks, and gets none until it is compensated. So what a batch
  * loads is valid for each key that is still pending afterwards. Most keys never enter the cache: until the store has
  * their records, the cache restores their fields from the feed.
  */
 final class Sweep {
-    private static final int BATCH_FIELDS = 1_024;
-
-    /** A batch stops loading here, and its remainder becomes the next batch. */
-    private static final int BATCH_BYTES = 1 << 20;
 
     private static final int MAX_BATCHES = 4;
 
-    /** {@code state} is null if the key was cached when its batch started. */
-    private record Item(StagedKey staged, @Nullable KeyState state) {}
+    /** {@code state} is null if the slice is a whole key that was cached when its batch started. */
+    private record Item(Slice slice, @Nullable KeyState state) {}
 
     private final Session session;
     private final ShardContext context;
-    private final StagedFeed feed;
+    private final StagedCompensations feed;
     private final Compensations compensations;
     private final RepairPacer pacer;
-    private final ArrayDeque<List<Item>> unloadedBatches = new ArrayDeque<>();
+
     private final ArrayDeque<Iterator<Item>> loadedBatches = new ArrayDeque<>();
 
-    /** Keys that were locked or could not be compensated. They are tried again from the next tick on. */
-    private final List<StagedKey> deferredKeys = new ArrayList<>();
+    /** Slices that found their key locked, or could not be applied. They are tried again from the next tick on. */
+    private final List<Slice> deferredSlices = new ArrayList<>();
 
-    private final ArrayDeque<StagedKey> retriedKeys = new ArrayDeque<>();
+    private final ArrayDeque<Slice> retriedSlices = new ArrayDeque<>();
     private int loadingCount;
 
-    Sweep(Session session, ShardContext context, StagedFeed feed, Compensations compensations, RepairPacer pacer) {
+    Sweep(
+            Session session,
+            ShardContext context,
+            StagedCompensations feed,
+            Compensations compensations,
+            RepairPacer pacer) {
         this.session = session;
         this.context = context;
         this.feed = feed;
@@ -63,8 +67,8 @@ final class Sweep {
     }
 
     void onTick() {
-        retriedKeys.addAll(deferredKeys);
-        deferredKeys.clear();
+        retriedSlices.addAll(deferredSlices);
+        deferredSlices.clear();
     }
 
     /** Works until the pacer or a background thread makes it wait. */
@@ -82,14 +86,14 @@ final class Sweep {
 
     private void startBatches() {
         while (loadingCount + loadedBatches.size() < MAX_BATCHES && pacer.hasCapacity()) {
-            List<Item> batch = unloadedBatches.isEmpty() ? createBatch() : unloadedBatches.removeFirst();
+            List<Item> batch = createBatch();
             if (batch.isEmpty()) {
                 return;
             }
             loadingCount++;
-            session.submit(() -> loadBatch(batch), loadedCount -> onLoaded(batch, loadedCount), error -> {
+            session.submit(() -> loadBatch(batch), this::onLoaded, error -> {
                 loadingCount--;
-                batch.forEach(item -> deferredKeys.add(item.staged()));
+                batch.forEach(item -> deferredSlices.add(item.slice()));
                 session.onStoreError(error);
             });
         }
@@ -97,60 +101,74 @@ final class Sweep {
 
     private List<Item> createBatch() {
         List<Item> batch = new ArrayList<>();
-        for (int fieldCount = 0; fieldCount < BATCH_FIELDS && pacer.hasCapacity(); ) {
-            StagedKey staged = retriedKeys.isEmpty() ? feed.takeUnsweptKey() : retriedKeys.removeFirst();
-            if (staged == null) {
+        long changeBytes = 0;
+        for (int fieldCount = 0; !Slice.isFull(fieldCount, changeBytes) && pacer.hasCapacity(); ) {
+            Slice slice = retriedSlices.isEmpty() ? feed.takeSlice() : retriedSlices.removeFirst();
+            if (slice != null) {
+                boolean isCached = slice.isWholeKey() && session.cache.contains(slice.key());
+                batch.add(new Item(slice, isCached ? null : session.cache.createUnsweptState(slice.key())));
+                fieldCount += slice.compensations().size();
+                changeBytes += slice.getChangeBytes();
+            } else if (!feed.readUnsweptKeys()) {
                 break;
             }
-            String key = staged.key();
-            batch.add(new Item(staged, session.cache.contains(key) ? null : session.cache.createUnsweptState(key)));
-            fieldCount += staged.compensations().size();
             pacer.charge(1);
         }
         return batch;
     }
 
-    /** Runs on a background thread, and returns how many items it has loaded. */
-    private int loadBatch(List<Item> batch) {
+    /** Runs on a background thread. */
+    private List<Item> loadBatch(List<Item> batch) {
         FieldLoader loader = new FieldLoader(context.store);
-        int count = 0;
-        for (; count < batch.size() && loader.getLoadedBytes() < BATCH_BYTES; count++) {
-            Item item = batch.get(count);
+        for (Item item : batch) {
             if (item.state() != null) {
-                loader.add(item.state(), item.staged().compensations());
+                loader.add(item.state(), item.slice().compensations());
             }
         }
         loader.flush();
-        return count;
+        return batch;
     }
 
-    private void onLoaded(List<Item> batch, int loadedCount) {
+    private void onLoaded(List<Item> batch) {
         loadingCount--;
-        loadedBatches.add(List.copyOf(batch.subList(0, loadedCount)).iterator());
-        if (loadedCount < batch.size()) {
-            unloadedBatches.add(List.copyOf(batch.subList(loadedCount, batch.size())));
-        }
+        loadedBatches.add(batch.iterator());
         pacer.resumeWork();
     }
 
     private void applyItem(Item item) {
-        StagedKey staged = item.staged();
-        pacer.charge(staged.compensations().size());
-        if (!feed.isPending(staged)) {
+        Slice slice = item.slice();
+        pacer.charge(slice.compensations().size());
+        if (!feed.isKeyPending(slice)) {
             return;
         }
-        KeyState loaded = session.cache.contains(staged.key()) ? null : item.state();
-        KeyState key = loaded == null ? session.cache.getState(staged.key()) : loaded;
+        KeyState loaded = !slice.isWholeKey() || session.cache.contains(slice.key()) ? null : item.state();
+        KeyState key = loaded == null ? session.cache.getState(slice.key()) : loaded;
+        if (!key.locked && !slice.isWholeKey()) {
+            copyLoadedFields(slice, Objects.requireNonNull(item.state()), key);
+        }
         long positionBefore = session.stream.getLastPosition();
-        if (key.locked || !compensations.apply(key, staged.compensations())) {
-            deferredKeys.add(staged);
+        if (key.locked || !compensations.apply(key, slice.compensations())) {
+            deferredSlices.add(slice);
             return;
         }
         long position = session.stream.getLastPosition();
-        feed.markApplied(staged, position);
+        feed.markApplied(slice, position);
         // The feed can restore only an encoded key, and keeps one position for all its fields.
-        if (loaded == null || !staged.isEncoded() || position != positionBefore + 1) {
+        if (loaded == null || !slice.isEncoded() || position != positionBefore + 1) {
             session.cache.updateSize(session.cache.adopt(key));
+        }
+        if (!slice.isWholeKey()) {
+            compensations.onSliceApplied(slice);
+        }
+    }
+
+    /** The store may have lagged a cached key, so a field that was loaded with another version is read again. */
+    private static void copyLoadedFields(Slice slice, KeyState loaded, KeyState cached) {
+        for (Compensation compensation : slice.compensations()) {
+            String field = compensation.field();
+            if (!cached.hasField(field) && loaded.getVersion(field) == compensation.expectedVersion()) {
+                cached.addStoredField(field, new StoredField(compensation.expectedVersion(), loaded.getValue(field)));
+            }
         }
     }
 }

@@ -223,7 +223,13 @@ public final class ClosurePreview {
             String fieldName = name.getField();
             long expectedVersion = state.getReal() instanceof Value.Absent ? 0 : version;
             FeedItem.Compensation compensation = state.isDirty()
-                    ? new FeedItem.Compensation(keyName, fieldName, expectedVersion, state.getClean(), operations)
+                    ? new FeedItem.Compensation(
+                            keyName,
+                            fieldName,
+                            expectedVersion,
+                            state.getClean(),
+                            operations,
+                            FeedItem.Compensation.getContentBytes(state.getReal()))
                     : null;
             ShardInfo shard = context.topology.getShard(shardId);
             key.fields.add(new Field(shard, keyName, fieldName, state.getReal(), compensation, taintedCount));

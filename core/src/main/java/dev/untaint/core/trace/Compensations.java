@@ -36,6 +36,8 @@ final class Compensations {
     private static final long SENT = 1L << 19;
     /** The shard's stream has the compensation of the committed repair. */
     private static final long APPLIED = 1L << 20;
+    /** Only the shard can tell whether it can apply the compensation. */
+    private static final long UNEVALUATED = 1L << 21;
 
     /** This partition's part of one shard's feed. */
     private static final class ShardQueue {
@@ -47,6 +49,7 @@ final class Compensations {
         final IntArrayFIFOQueue movedRows = new IntArrayFIFOQueue();
 
         long dirtyCount;
+        long unevaluatedCount;
     }
 
     private final FieldTable table;
@@ -82,6 +85,9 @@ final class Compensations {
             return;
         }
         boolean changed = markDirty(row, timeline.getShardId());
+        int realBytes = FeedItem.Compensation.getContentBytes(state.getReal());
+        int cleanBytes = FeedItem.Compensation.getContentBytes(state.getClean());
+        setUnevaluated(row, state.isSymbolic() || realBytes + cleanBytes > FeedItem.Compensation.MAX_CHANGE_BYTES);
         if (isRetained && state.isSymbolic()) {
             setFlag(row, IN_TIMELINE, true);
             changed = true;
@@ -91,7 +97,7 @@ final class Compensations {
             if (state.isSymbolic()) {
                 timeline.collectOperations(state.getSymbolicOffset(), Long.MAX_VALUE, operations);
             }
-            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations);
+            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, realBytes);
         }
         if (changed) {
             enqueue(row);
@@ -106,7 +112,7 @@ final class Compensations {
             return;
         }
         boolean changed = markDirty(row, counter.summary.lastShardId);
-        if (storeEncoding(row, counter.summary.lastWritePosition, clean, List.of()) || changed) {
+        if (storeEncoding(row, counter.summary.lastWritePosition, clean, List.of(), 0) || changed) {
             enqueue(row);
         }
     }
@@ -144,6 +150,15 @@ final class Compensations {
             }
             if (!queue.rows.isEmpty() || !queue.deferredRows.isEmpty() || !queue.movedRows.isEmpty()) {
                 unsentFeeds.set(entry.getIntKey());
+            }
+        });
+    }
+
+    /** Adds the shards that must evaluate a compensation before the repair may commit. */
+    void collectEvaluatingShards(BitSet shardIds) {
+        queues.int2ObjectEntrySet().fastForEach(entry -> {
+            if (entry.getValue().unevaluatedCount > 0) {
+                shardIds.set(entry.getIntKey());
             }
         });
     }
@@ -211,10 +226,12 @@ final class Compensations {
                 operations);
         String key = timeline.name.getKey();
         String field = timeline.name.getField();
+        int realBytes = FeedItem.Compensation.getContentBytes(state.getReal());
         chunk.addItem(
                 extendsFeed
-                        ? new FeedItem.Extension(key, field, timeline.getVersion(), operations)
-                        : new FeedItem.Compensation(key, field, timeline.getVersion(), state.getClean(), operations));
+                        ? new FeedItem.Extension(key, field, timeline.getVersion(), operations, realBytes)
+                        : new FeedItem.Compensation(
+                                key, field, timeline.getVersion(), state.getClean(), operations, realBytes));
         setFlag(row, SENT, true);
         if (timeline.sentEndOffset < timeline.getResumeOffset()) {
             enqueue(row);
@@ -247,11 +264,13 @@ final class Compensations {
     }
 
     /** Returns whether the encoding has changed. */
-    private boolean storeEncoding(int row, long version, Value clean, List<FeedItem.OperationCall> operations) {
+    private boolean storeEncoding(
+            int row, long version, Value clean, List<FeedItem.OperationCall> operations, int realBytes) {
         writer.clear();
         writer.writeSigned(version);
         VALUE_CODEC.write(writer, clean);
         OPERATIONS_CODEC.write(writer, operations);
+        writer.writeSigned(realBytes);
         long address = table.get(row, Column.COMPENSATION_ADDRESS);
         if (address != ByteArena.NONE && encodings.contentEquals(address, writer.getArray(), writer.size())) {
             return false;
@@ -270,8 +289,16 @@ final class Compensations {
         table.set(row, Column.FEED_STATE, (table.get(row, Column.FEED_STATE) & APPLIED) | shardId);
     }
 
+    private void setUnevaluated(int row, boolean unevaluated) {
+        if (unevaluated != hasFlag(row, UNEVALUATED)) {
+            setFlag(row, UNEVALUATED, unevaluated);
+            getQueue(row).unevaluatedCount += unevaluated ? 1 : -1;
+        }
+    }
+
     private void setDirty(int row, boolean dirty) {
         if (dirty != isDirty(row)) {
+            setUnevaluated(row, false);
             setFlag(row, DIRTY, dirty);
             getQueue(row).dirtyCount += dirty ? 1 : -1;
             dirtyCount += dirty ? 1 : -1;

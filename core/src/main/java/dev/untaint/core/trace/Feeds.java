@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the chunks of all shards' feeds from compensations and members' effects. The tracer's thread calls it. */
@@ -151,13 +150,19 @@ final class Feeds {
         workers.runTasks(
                 shardIds.length,
                 itemCount / ITEMS_PER_UNIT,
-                index -> chunks.set(
-                        index,
-                        Stream.generate(() -> createChunk(shardIds[index], idle))
-                                .limit(maxChunkCount)
-                                .takeWhile(Objects::nonNull)
-                                .toList()));
+                index -> chunks.set(index, createShardChunks(shardIds[index], idle, maxChunkCount)));
         return chunks.stream().flatMap(List::stream).toList();
+    }
+
+    /** A chunk with a large item counts as several. */
+    private List<TraceOutput.Chunk> createShardChunks(int shardId, boolean idle, int maxChunkCount) {
+        List<TraceOutput.Chunk> chunks = new ArrayList<>();
+        TraceOutput.Chunk chunk;
+        for (int chunkCount = 0; chunkCount < maxChunkCount && (chunk = createChunk(shardId, idle)) != null; ) {
+            chunks.add(chunk);
+            chunkCount += Math.max(1, chunk.items().length / ChunkWriter.MAX_BYTES);
+        }
+        return chunks;
     }
 
     private TraceOutput.@Nullable Chunk createChunk(int shardId, boolean idle) {

@@ -14,6 +14,7 @@ import java.util.List;
  * @param idle all input is traced. Only feeds may be left.
  * @param unsentFeeds shards with items that no chunk has carried yet
  * @param shardsWithWork shards that have a compensation or a member's effect
+ * @param evaluatingShards shards with a compensation of which only they can tell whether it can be applied
  * @param firstOffset the offset of the first write of a member, or {@link Long#MAX_VALUE}
  * @param refusal why the repair is impossible, for the administrator; else empty
  * @param provisionalRefusal why the repair is impossible unless another group sends a further batch; else empty
@@ -25,13 +26,24 @@ public record TraceOutput(
         boolean idle,
         List<Integer> unsentFeeds,
         List<Integer> shardsWithWork,
+        List<Integer> evaluatingShards,
         long firstOffset,
         TraceCounts counts,
         String refusal,
         String provisionalRefusal) {
     /** Stands for the output before the first call. */
     public static final TraceOutput NONE = new TraceOutput(
-            List.of(), List.of(), List.of(), false, List.of(), List.of(), Long.MAX_VALUE, TraceCounts.ZERO, "", "");
+            List.of(),
+            List.of(),
+            List.of(),
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            Long.MAX_VALUE,
+            TraceCounts.ZERO,
+            "",
+            "");
 
     /** {@code items} is encoded by {@link FeedItem#CHUNK_CODEC}, and has about 64 KiB at most, or one large item. */
     public record Chunk(int shardId, byte[] items) {}

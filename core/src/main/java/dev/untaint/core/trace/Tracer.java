@@ -201,9 +201,11 @@ public final class Tracer {
         BitSet shardsWithWork = new BitSet();
         BitSet unsentFeeds = new BitSet();
         feeds.collectShards(shardsWithWork, unsentFeeds);
+        BitSet evaluatingShards = new BitSet();
         long dirtyCount = 0;
         for (Partition partition : partitions.getAll()) {
             dirtyCount += partition.compensations.getDirtyCount();
+            partition.compensations.collectEvaluatingShards(evaluatingShards);
         }
         return new TraceOutput(
                 found,
@@ -212,6 +214,7 @@ public final class Tracer {
                 idle,
                 unsentFeeds.stream().boxed().toList(),
                 shardsWithWork.stream().boxed().toList(),
+                evaluatingShards.stream().boxed().toList(),
                 memberLoader.getFirstWriteOffset(),
                 new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount()),
                 refusal,

@@ -234,7 +234,7 @@ class CutoverTest extends ShardFixture {
         submit("withdrawn", "increment");
         group.stage(createCompensation("k", 5, createMax(7)), createCompensation("withdrawn", 100));
         group.sendChunk(
-                new FeedItem.Extension("k", "n", 1, List.of(createMax(9), createMax(8))),
+                new FeedItem.Extension("k", "n", 1, List.of(createMax(9), createMax(8)), 0),
                 new FeedItem.Withdrawal("withdrawn", "n"));
         fenceAndCommit();
         assertValue("k", 9);

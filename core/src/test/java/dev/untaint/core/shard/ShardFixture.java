@@ -35,6 +35,7 @@ abstract class ShardFixture {
     final FakeProcess process = new FakeProcess();
     final FakeService service = new FakeService();
     final FakeStore store = new FakeStore();
+    final FakeStore feedStore = new FakeStore();
     final FakeGroup group = new FakeGroup(process, this::receive);
     ShardOptions options = ShardOptions.DEFAULTS;
     Topology topology = new Topology(1, SHARDS);
@@ -58,12 +59,14 @@ abstract class ShardFixture {
     }
 
     private Shard createShard() {
+        feedStore.wipe();
         return new Shard(
                 SHARDS.getFirst(),
                 topology,
                 options,
                 new Environment(process, process, process, random),
                 store,
+                feedStore,
                 service);
     }
 
@@ -118,9 +121,15 @@ abstract class ShardFixture {
     }
 
     PendingResponse submit(String key, String handler) {
+        PendingResponse response = submitAtOnce(key, handler);
+        settle();
+        return response;
+    }
+
+    /** Runs no timer and no background task. */
+    PendingResponse submitAtOnce(String key, String handler) {
         PendingResponse response = new PendingResponse();
         shard.submit(new IngressRequest(key, handler, "alice", TraceId.NONE, NO_INPUT), response::complete);
-        settle();
         return response;
     }
 

@@ -119,13 +119,12 @@ class SweepTest extends ShardFixture {
                 .mapToObj(index -> new FeedItem.Compensation("k", "f" + index, version, new Value.Int(7), List.of()))
                 .toArray(FeedItem[]::new));
         store.readCount = 0;
-
         fenceAndCommit();
-        advance(100);
+        advance(400);
 
         assertThat(store.readCount).isEqualTo(fieldCount);
         assertThat(group.summary.changedFields()).isEqualTo(fieldCount);
-        assertThat(group.getRecords(Compensated.class)).hasSizeBetween(2, 20);
+        assertThat(group.getRecords(Compensated.class)).hasSize(Math.ceilDiv(fieldCount, 1_024));
         assertThat(getBody(submit("k", "query-all"))).isEqualTo("[Int[value=7]]");
     }
 

@@ -58,7 +58,8 @@ final class StagedFeed {
                                 extension.field(),
                                 extension.expectedVersion(),
                                 previous.base(),
-                                operations));
+                                operations,
+                                extension.realBytes()));
     }
 
     private Map<String, FeedItem.Compensation> getFields(String key) {
