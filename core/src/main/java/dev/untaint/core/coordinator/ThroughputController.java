@@ -12,8 +12,14 @@ import dev.untaint.core.repair.WorkShare;
  * demand itself has fallen in that proportion, which is no loss.
  */
 final class ThroughputController {
-    /** Half of the promised limit. The rest covers the fence, and the time that the controller takes to react. */
-    private static final double TARGET_LOSS = 0.15;
+    /** The promised limit is 0.3. The rest covers the fence, and the error of the baseline. */
+    private static final double TARGET_LOSS = 0.18;
+
+    /** The target while the mean loss so far is too high, as after the time that the controller takes to react. */
+    private static final double RECOVERY_TARGET_LOSS = 0.1;
+
+    /** A larger excess loss has another cause, such as an outage. */
+    private static final double MAX_EXCESS_SECONDS = 0.5;
 
     /** The change of the share's logarithm per second, for each unit of loss beyond the target. */
     private static final double GAIN_PER_SECOND = 8;
@@ -34,6 +40,7 @@ final class ThroughputController {
     private static final double MIN_MEASURABLE_RATE = 30;
 
     private double logShare;
+    private double excessSeconds;
     private double concurrencyRatio = Double.NaN;
     private long updateMillis;
 
@@ -49,10 +56,11 @@ final class ThroughputController {
     void updateShare(LiveLoad load, long nowMillis) {
         double seconds = Math.min((nowMillis - updateMillis) / 1e3, MAX_STEP_SECONDS);
         updateMillis = nowMillis;
-        logShare = Math.clamp(
-                logShare + GAIN_PER_SECOND * seconds * (TARGET_LOSS - estimateLoss(load, seconds)),
-                MIN_LOG_SHARE,
-                MAX_LOG_SHARE);
+        double loss = estimateLoss(load, seconds);
+        excessSeconds =
+                Math.clamp(excessSeconds + (loss - TARGET_LOSS) * seconds, -MAX_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
+        double target = excessSeconds > 0 ? RECOVERY_TARGET_LOSS : TARGET_LOSS;
+        logShare = Math.clamp(logShare + GAIN_PER_SECOND * seconds * (target - loss), MIN_LOG_SHARE, MAX_LOG_SHARE);
     }
 
     private double estimateLoss(LiveLoad load, double seconds) {

@@ -5,7 +5,7 @@ public record LiveLoad(Rates baseline, Rates current) {
     public static final LiveLoad NONE = new LiveLoad(Rates.ZERO, Rates.ZERO);
 
     /** The baseline is the mean over this time. */
-    public static final long BASELINE_MILLIS = 2_000;
+    public static final long BASELINE_MILLIS = 3_000;
 
     /** {@code latencyMillisPerSecond} sums the latencies, so it is 1,000 times the mean concurrency. */
     public record Rates(long requestsPerSecond, long latencyMillisPerSecond) {
