@@ -24,8 +24,11 @@ final class ThroughputController {
     /** The change of the share's logarithm per second, for each unit of loss beyond the target. */
     private static final double GAIN_PER_SECOND = 8;
 
-    /** A repair ends even if the loss has another cause. */
+    /** A loss that remains near this share has another cause, so it is taken off the demand. */
     private static final double MIN_LOG_SHARE = Math.log(0.02);
+
+    /** The controller cannot see the other cause end, so it keeps raising the demand again. */
+    private static final double ATTAINABLE_GROWTH_PER_SECOND = 0.01;
 
     /** Above the full share, so that a collection or a failover does not slow the repair. */
     private static final double MAX_LOG_SHARE = 0.5;
@@ -41,6 +44,7 @@ final class ThroughputController {
 
     private double logShare;
     private double excessSeconds;
+    private double attainableFraction = 1;
     private double concurrencyRatio = Double.NaN;
     private long updateMillis;
 
@@ -57,6 +61,12 @@ final class ThroughputController {
         double seconds = Math.min((nowMillis - updateMillis) / 1e3, MAX_STEP_SECONDS);
         updateMillis = nowMillis;
         double loss = estimateLoss(load, seconds);
+        if (logShare < MIN_LOG_SHARE + 1) {
+            attainableFraction = Math.min(1, attainableFraction * (1 - loss * seconds));
+            excessSeconds = Math.min(excessSeconds, 0);
+        } else {
+            attainableFraction = Math.min(1, attainableFraction + ATTAINABLE_GROWTH_PER_SECOND * seconds);
+        }
         excessSeconds =
                 Math.clamp(excessSeconds + (loss - TARGET_LOSS) * seconds, -MAX_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
         double target = excessSeconds > 0 ? RECOVERY_TARGET_LOSS : TARGET_LOSS;
@@ -75,7 +85,7 @@ final class ThroughputController {
         concurrencyRatio = Double.isNaN(concurrencyRatio)
                 ? ratio
                 : concurrencyRatio + (ratio - concurrencyRatio) * seconds / CONCURRENCY_SMOOTHING_SECONDS;
-        double demand = baselineRate * Math.min(1, concurrencyRatio);
+        double demand = baselineRate * attainableFraction * Math.min(1, concurrencyRatio);
         return (demand - load.current().requestsPerSecond()) / Math.max(demand, MIN_MEASURABLE_RATE);
     }
 }

@@ -69,8 +69,8 @@ class ThroughputControllerTest {
     }
 
     @Test
-    void continuesIfTheLossHasAnotherCause() {
+    void speedsUpAgainIfTheLossHasAnotherCause() {
         assertThat(runController(BASELINE, _ -> new Rates(1_000, 200_000)).share())
-                .isGreaterThan(0.02);
+                .isGreaterThan(0.3);
     }
 }
