@@ -24,8 +24,12 @@ final class ThroughputController {
     /** The change of the share's logarithm per second, for each unit of loss beyond the target. */
     private static final double GAIN_PER_SECOND = 8;
 
-    /** A loss that remains near this share has another cause, so it is taken off the demand. */
     private static final double MIN_LOG_SHARE = Math.log(0.02);
+
+    /** A loss that remains below this share has another cause, so it is taken off the demand. */
+    private static final double NEGLIGIBLE_LOG_SHARE = Math.log(0.03);
+
+    private static final double ATTAINABLE_SMOOTHING_SECONDS = 0.5;
 
     /** The controller cannot see the other cause end, so it keeps raising the demand again. */
     private static final double ATTAINABLE_GROWTH_PER_SECOND = 0.01;
@@ -34,6 +38,7 @@ final class ThroughputController {
     private static final double MAX_LOG_SHARE = 0.5;
 
     private static final double CONCURRENCY_SMOOTHING_SECONDS = 0.5;
+    private static final double MEASUREMENT_DELAY_SECONDS = 0.5;
     private static final double MAX_STEP_SECONDS = 0.2;
 
     /** The baseline counts random arrivals, so it is lowered by this many standard deviations. */
@@ -44,6 +49,7 @@ final class ThroughputController {
 
     private double logShare;
     private double excessSeconds;
+    private double negligibleSeconds;
     private double attainableFraction = 1;
     private double concurrencyRatio = Double.NaN;
     private long updateMillis;
@@ -61,11 +67,12 @@ final class ThroughputController {
         double seconds = Math.min((nowMillis - updateMillis) / 1e3, MAX_STEP_SECONDS);
         updateMillis = nowMillis;
         double loss = estimateLoss(load, seconds);
-        if (logShare < MIN_LOG_SHARE + 1) {
-            attainableFraction = Math.min(1, attainableFraction * (1 - loss * seconds));
+        negligibleSeconds = logShare < NEGLIGIBLE_LOG_SHARE ? negligibleSeconds + seconds : 0;
+        if (negligibleSeconds > MEASUREMENT_DELAY_SECONDS) {
+            attainableFraction = Math.min(1, attainableFraction * (1 - loss * seconds / ATTAINABLE_SMOOTHING_SECONDS));
             excessSeconds = Math.min(excessSeconds, 0);
         } else {
-            attainableFraction = Math.min(1, attainableFraction + ATTAINABLE_GROWTH_PER_SECOND * seconds);
+            attainableFraction = Math.min(1, attainableFraction * (1 + ATTAINABLE_GROWTH_PER_SECOND * seconds));
         }
         excessSeconds =
                 Math.clamp(excessSeconds + (loss - TARGET_LOSS) * seconds, -MAX_EXCESS_SECONDS, MAX_EXCESS_SECONDS);

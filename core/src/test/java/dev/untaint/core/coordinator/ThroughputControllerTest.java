@@ -69,6 +69,14 @@ class ThroughputControllerTest {
     }
 
     @Test
+    void limitsItsOwnLossBesideOneOfAnotherCause() {
+        Means means = runController(BASELINE, share -> new Rates((long) (5_000 * (1 - share / 2)), 200_000));
+
+        assertThat(means.requestsPerSecond()).isGreaterThan(4_000);
+        assertThat(means.share()).isGreaterThan(0.15);
+    }
+
+    @Test
     void speedsUpAgainIfTheLossHasAnotherCause() {
         assertThat(runController(BASELINE, _ -> new Rates(1_000, 200_000)).share())
                 .isGreaterThan(0.3);
