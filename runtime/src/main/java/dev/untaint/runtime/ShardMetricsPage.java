@@ -23,6 +23,11 @@ final class ShardMetricsPage {
             page.addGauge("active_calls", metrics.activeCalls());
             page.addGauge("pending_sends", (double) metrics.pendingSends());
             page.addGauge("pending_effects", (double) metrics.pendingEffects());
+            page.addGauge("blocked_sends", (double) metrics.blockedSends());
+            page.addGauge("waiting_calls", (double) metrics.waitingCalls());
+            page.addGauge("interrupted_children", (double) metrics.interruptedChildren());
+            page.addGauge("held_effects", (double) metrics.heldEffects());
+            page.addGauge("outbox_memory_bytes", (double) metrics.outboxMemoryBytes());
             page.addGauge("log_backlog_bytes", (double) metrics.logBacklogBytes());
             page.addGauge("cache_bytes", (double) metrics.cacheBytes());
         }

@@ -151,7 +151,7 @@ class ResubmissionTest {
                 Objects.requireNonNull(scenario.listDurableRecords(A, StreamRecord.Resubmitted.class)
                         .getLast()
                         .result());
-        assertThat(failed.outcome()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(failed.outcome()).isEqualTo(Outcome.OUTCOME_UNKNOWN);
 
         Administrator administrator = scenario.getSimulation().getAdministrator();
         administrator.createRepair(

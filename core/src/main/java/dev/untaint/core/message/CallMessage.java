@@ -5,7 +5,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 
-/** The messages among shards. Each may be lost or reordered. Only a delivery is ever sent again. Tags 64-127. */
+/** The messages among shards. Each may be lost or reordered. A client's call is never sent again. Tags 64-127. */
 public sealed interface CallMessage extends Message {
     /** A client's request, on its way to the owner of its key. */
     @Tag(64)
@@ -109,7 +109,55 @@ public sealed interface CallMessage extends Message {
     @Tag(91)
     record RedirectedForward(int senderNodeId, Forward forward) implements CallMessage {}
 
-    /** Asks whether the receiver serves. It answers only if it does. */
+    /**
+     * The caller's state of the link that carries the calls of its child requests to the receiver.
+     *
+     * @param sessionId identifies the caller's side of the link
+     * @param sequence every call with a lower id is settled, unless it is in the ascending {@code openCallIds}
+     * @param closedLinkId a link on which the caller opens no more calls
+     */
+    @Tag(74)
+    record LinkSync(long sessionId, long sequence, long[] openCallIds, long closedLinkId) implements CallMessage {}
+
+    /**
+     * The answer to a {@link LinkSync}.
+     *
+     * @param linkId changes when the sender has forgotten the link's calls
+     * @param missingCallIds open calls that have not arrived
+     */
+    @Tag(75)
+    record LinkState(long sessionId, long sequence, long linkId, long[] missingCallIds, boolean closed)
+            implements CallMessage {}
+
+    /** A call of a child request. It gets a confirmed {@link Reply}, or {@link Deferred}. */
+    @Tag(76)
+    record LinkInvoke(long linkId, Invoke invoke) implements CallMessage {}
+
+    /** The call has no recorded step, and never will under this id. */
+    @Tag(77)
+    record Deferred(long callId, String reason) implements CallMessage {}
+
+    /** The sender stops, and asks for a {@link LinkSync}. */
+    @Tag(78)
+    record LinkClosed(long linkId) implements CallMessage {}
+
+    /** The sender stops once the child requests with the ascending {@code requestIds} have ended. */
+    @Tag(79)
+    record Stopping(long[] requestIds) implements CallMessage {}
+
+    /** The child request will not end soon. Its sender delivers others meanwhile, and this one again later. */
+    @Tag(80)
+    record ChildWaiting(long childId, WaitCause cause, String reason) implements CallMessage {}
+
+    /** Why a delivered child request has not ended. */
+    enum WaitCause {
+        RUNNING,
+        /** It needs a handler, a shard or capacity that is missing. */
+        BLOCKED,
+        CONTAINED
+    }
+
+    /** Asks whether the receiver's process is reachable. */
     @Tag(100)
     record Probe() implements CallMessage {}
 

@@ -1,13 +1,19 @@
 package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The read-only questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119. */
+/** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119. */
 public sealed interface InspectionMessage extends Message {
+    /** What a shard sends back. */
+    sealed interface Answer extends InspectionMessage {
+        long inspectionId();
+    }
+
     /** With {@code flush}, the answer waits until earlier query reads are durable and earlier writes are stored. */
     @Tag(112)
     record Inspect(long inspectionId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects)
@@ -27,7 +33,26 @@ public sealed interface InspectionMessage extends Message {
             Counters counters,
             List<KeyResult> keys,
             List<EffectState> effects)
-            implements InspectionMessage {}
+            implements Answer {}
+
+    /** Asks for a page of the child requests that the shard has sent, and that are interrupted or wait. */
+    @Tag(116)
+    record ListChildren(long inspectionId, long afterId) implements InspectionMessage {}
+
+    /** {@code nextAfterId} is 0 on the last page, which also has a bounded number of the waiting children. */
+    @Tag(117)
+    record ChildList(long inspectionId, List<ChildSummary> interrupted, long nextAfterId, List<WaitingChild> waiting)
+            implements Answer {}
+
+    /** Removes interrupted children from the list, durably. */
+    @Tag(118)
+    record DismissChildren(long inspectionId, long[] childIds) implements InspectionMessage {}
+
+    /** {@code count} leaves out the children that were not listed. */
+    @Tag(119)
+    record ChildrenDismissed(long inspectionId, int count) implements Answer {}
+
+    record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
 
     /** Asks for the clean values of a key's fields, and for the rules that the key breaks with them in place. */
     record KeyPreview(String key, List<FeedItem.Compensation> compensations) {}

@@ -46,7 +46,7 @@ public final class MessagePolicy {
             return !(message instanceof CallMessage || message instanceof StreamMessage.FromShard);
         }
         if (NodeIds.isLogNode(nodeId)) {
-            return message instanceof StreamMessage.FromShard || message instanceof InspectionMessage.Inspected;
+            return message instanceof StreamMessage.FromShard || message instanceof InspectionMessage.Answer;
         }
         if (message instanceof ContextMessage) {
             return true; // Its random ticket is the permission.
@@ -57,6 +57,13 @@ public final class MessagePolicy {
     private boolean isCallPermitted(int senderId, CallMessage message) {
         return switch (message) {
             case CallMessage.Invoke _, CallMessage.Probe _, CallMessage.ProbeReply _ -> true;
+            // These apply only to their sender's own link, or its own stop.
+            case CallMessage.LinkSync _,
+                    CallMessage.LinkState _,
+                    CallMessage.LinkInvoke _,
+                    CallMessage.Deferred _,
+                    CallMessage.LinkClosed _,
+                    CallMessage.Stopping _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);
@@ -72,6 +79,7 @@ public final class MessagePolicy {
             case CallMessage.Confirm confirm ->
                 Arrays.stream(confirm.callIds()).allMatch(callId -> mayAnswer(senderId, Awaited.CALL, callId));
             case CallMessage.ChildEnded ended -> mayAnswer(senderId, Awaited.CHILD_REQUEST, ended.childId());
+            case CallMessage.ChildWaiting waiting -> mayAnswer(senderId, Awaited.CHILD_REQUEST, waiting.childId());
         };
     }
 

@@ -130,5 +130,17 @@ public sealed interface StreamRecord {
     @Tag(40)
     record QueryDiscarded(int epoch, long requestId) implements RepairRecord {}
 
+    /** Follows the last step of a child request that has several, and adds the outcome to its marker. */
+    @Tag(50)
+    record ChildFinished(long childId, long dueMillis, Outcome outcome) implements StreamRecord {}
+
+    /** Follows the {@link SendCompleted} of a child request that may have committed only some of its steps. */
+    @Tag(51)
+    record SendInterrupted(ChildSummary child) implements StreamRecord {}
+
+    /** An administrator has dealt with these interrupted child requests. */
+    @Tag(52)
+    record InterruptionsDismissed(long[] childIds) implements StreamRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Decides when a call's next step starts, and holds the key locks. Every step passes the same checks, in the same event
  * in which it starts: lease, fence, epoch, confirmations, lock and compensation. Each waiting call is bounded by its
- * deadline.
+ * deadline, unless it {@link Call#mustFinish}.
  */
 final class Admission {
     final WritePredictor writePredictor = new WritePredictor();
@@ -110,7 +110,7 @@ final class Admission {
     private void tryStep(Call call, long nowMillis) {
         int epoch = session.repair.getEpoch();
         if (!session.isServing(nowMillis)) {
-            if (session.isOutOfService(nowMillis)) {
+            if (session.isOutOfService(nowMillis) && !call.mustFinish()) {
                 session.calls.abort(call, Outcome.UNAVAILABLE, context.info.getName() + " is not serving");
             } else {
                 parked.add(call);

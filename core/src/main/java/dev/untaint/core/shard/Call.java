@@ -72,6 +72,12 @@ final class Call {
     /** The recorded steps that wrote, sent or emitted, and the command callees that are not known to have done none. */
     int outputSourceCount;
 
+    /** A step has been committed, so the call must not start again. */
+    boolean committed;
+
+    /** Why a callee of this call of a child request does not answer. */
+    @Nullable String waitReason;
+
     int unconfirmedCalleeCount;
 
     /** The records of the steps that led to this call are durable. */
@@ -120,6 +126,15 @@ final class Call {
     /** Returns false only if the subtree's steps so far, and all its running callees, write, send and emit nothing. */
     boolean mayHaveOutputs() {
         return outputSourceCount > 0;
+    }
+
+    boolean isInChildRequest() {
+        return request.parentId() != Ids.NONE;
+    }
+
+    /** Returns whether nothing would repeat the call's remaining work, so that it waits through any outage. */
+    boolean mustFinish() {
+        return committed && isInChildRequest();
     }
 
     boolean hasEnded() {

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,9 @@ final class CallRunner {
             return;
         }
         step.close();
-        if (result instanceof StepResult.Return || result instanceof StepResult.Fail) {
+        if (result instanceof StepResult.Return
+                || result instanceof StepResult.Fail
+                || result instanceof StepResult.Defer) {
             call.execution = null;
         }
         StepException failure = step.getFailure();
@@ -86,6 +89,8 @@ final class CallRunner {
             // The shard failed, not the handler. Nothing is recorded, so a child request is delivered again.
             abort(call, failure.toOutput());
             session.onStoreError(step.getStoreError());
+        } else if (result instanceof StepResult.Defer(String reason)) {
+            abort(call, Outcome.UNAVAILABLE, reason);
         } else if (call.query && call.epoch < session.repair.getEpoch()) {
             restartQuery(call, session.repair.getEpoch());
         } else {
@@ -108,12 +113,24 @@ final class CallRunner {
 
     private void commitStep(ActiveStep step, boolean hasOutputs, StepResult result, @Nullable CallOutput output) {
         step.call.outputSourceCount += hasOutputs || canBeResubmitted(step.call, output) ? 1 : 0;
+        step.call.committed = true;
         recorder.commit(step, output == null ? null : output.outcome());
+        if (output != null) {
+            recordChildEnd(step.call, output.outcome());
+        }
         session.admission.releaseStep(step);
         if (output != null) {
             finish(step.call, output);
         } else {
             suspend(step.call, result);
+        }
+    }
+
+    /** Adds the outcome to the marker, so that a crash does not make a finished child request look interrupted. */
+    private void recordChildEnd(Call call, Outcome outcome) {
+        if (call.childDueMillis != 0 && call.stepCount > 1) {
+            session.stream.appendAttached(
+                    new StreamRecord.ChildFinished(call.request.id(), call.childDueMillis, outcome));
         }
     }
 
@@ -147,7 +164,7 @@ final class CallRunner {
                     Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
                     yield null;
                 }
-                case StepResult.Call _, StepResult.Await _, StepResult.AwaitConfirmations _ -> null;
+                case StepResult.Call _, StepResult.Await _, StepResult.AwaitConfirmations _, StepResult.Defer _ -> null;
             };
         } catch (StepException error) {
             return error.toOutput();
@@ -170,13 +187,13 @@ final class CallRunner {
     }
 
     private void startCalls(Call call, List<CallTarget> targets) {
-        if (call.request.rerun() != null) {
-            session.confirmations.awaitWrites(call, () -> session.policy.probes.dispatchWhenServing(call, targets));
-        } else if (trackingEnabled && !call.query && call.request.parentId() == Ids.NONE) {
+        if (call.isInChildRequest()) {
+            // A lost confirmation would fail the call, so a child request, for which no client waits, uses none.
+            session.confirmations.awaitAll(call, () -> session.outgoingCalls.dispatch(call, targets));
+        } else if (trackingEnabled && !call.query) {
             session.outgoingCalls.dispatch(call, targets);
         } else {
-            // Without read records there is no commit to overlap with. No client waits for a child request, and its
-            // marker must be durable before anything else of it is recorded.
+            // Without read records there is no commit to overlap with.
             session.confirmations.awaitWrites(call, () -> session.outgoingCalls.dispatch(call, targets));
         }
     }
@@ -186,7 +203,9 @@ final class CallRunner {
         call.deadlineMillis = Call.NO_DEADLINE;
         // A caller's next read can overlap with a leaf's commit. Above a leaf, an early reply mostly adds a message.
         boolean readOnlyLeaf = call.writePosition == 0 && call.callCount == 0;
-        if ((call.queryHandler || readOnlyLeaf) && call.origin instanceof IncomingCalls.Caller caller) {
+        if ((call.queryHandler || readOnlyLeaf)
+                && !call.isInChildRequest()
+                && call.origin instanceof IncomingCalls.Caller caller) {
             session.confirmations.awaitWrites(call, () -> replyEarly(call, caller, output));
         } else {
             session.confirmations.awaitSubtree(call, () -> end(call, output));
@@ -215,6 +234,7 @@ final class CallRunner {
             next.requiredEpoch = call.requiredEpoch;
             remove(call);
             next.pausedMillis = call.pausedMillis;
+            next.writePosition = session.queryBuffer.discardAttempt(call);
             startRoot(next);
         }
     }
@@ -242,7 +262,7 @@ final class CallRunner {
     /** An abort reveals nothing that the call has read, so its response waits for nothing. */
     private void abort(Call call, CallOutput output) {
         if (!call.hasEnded()) {
-            boolean unknown = output.outcome() == Outcome.UNAVAILABLE && call.mayHaveOutputs();
+            boolean unknown = output.outcome() == Outcome.UNAVAILABLE && (call.mayHaveOutputs() || call.mustFinish());
             end(call, unknown ? new CallOutput(Outcome.OUTCOME_UNKNOWN, output.body()) : output);
         }
     }
@@ -255,6 +275,9 @@ final class CallRunner {
 
     private void end(Call call, CallOutput output) {
         remove(call);
+        if (output.outcome() == Outcome.UNAVAILABLE) {
+            session.queryBuffer.discardAttempt(call);
+        }
         call.origin.respond(call, output);
     }
 
@@ -291,7 +314,7 @@ final class CallRunner {
             if (call.hasEnded()) {
                 continue;
             }
-            if (nowMillis >= call.deadlineMillis
+            if ((nowMillis >= call.deadlineMillis && (step != null || !call.mustFinish()))
                     || (step != null
                             && nowMillis - step.startMillis >= BLOCKING_STEP_TIMEOUT_MILLIS
                             && ((fenced && !call.query) || KeyReservation.isDelayingCalls(step)))) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * request is tainted. The same checks clear that principal's child requests, which wait in their senders' outboxes.
  *
  * <p>Nothing here is durable: after a crash, a change of the policy or a repair, everything is checked again. The
- * effects stay in {@link Effects}, whose limits bound them.
+ * effects stay in {@link Effects}, which passes on a bounded number at a time.
  */
 final class EffectHolds {
     private static final int MAX_BATCH_EFFECTS = 16_384;
@@ -42,13 +42,16 @@ final class EffectHolds {
     private final ShardContext context;
     private final Long2ObjectLinkedOpenHashMap<Item> unchecked = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Item> checking = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectLinkedOpenHashMap<Item> held = new Long2ObjectLinkedOpenHashMap<>();
+
     private final LongLinkedOpenHashSet uncheckedChildIds = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet checkingChildIds = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet clearedChildIds = new LongLinkedOpenHashSet();
 
     /** The unanswered effects may include some that were held before. */
     private boolean rechecking = true;
+
+    /** Some of those were still in the store when {@link #check} was created. */
+    private boolean lateRecheck;
 
     private StreamMessage.@Nullable HoldCheck check;
     private long checkMillis;
@@ -59,8 +62,14 @@ final class EffectHolds {
         this.context = context;
     }
 
-    int getHeldCount() {
-        return held.size() + (rechecking || isOverdue() ? unchecked.size() + checking.size() : 0);
+    long getHeldCount() {
+        long unansweredCount = session.effects.getUncheckedCount() + unchecked.size() + checking.size();
+        return session.effects.getHeldCount() + (rechecking || isOverdue() ? unansweredCount : 0);
+    }
+
+    /** Returns false while {@link #getHeldCount} lacks effects that are still being read from the store. */
+    boolean isCountComplete() {
+        return !rechecking || !session.effects.isLoadingDueEffects();
     }
 
     private boolean isOverdue() {
@@ -95,7 +104,6 @@ final class EffectHolds {
     void remove(long effectId) {
         unchecked.remove(effectId);
         checking.remove(effectId);
-        held.remove(effectId);
     }
 
     /** Discards all verdicts, and returns each effect to {@link Effects} as not cleared. */
@@ -103,17 +111,19 @@ final class EffectHolds {
         check = null;
         rechecking = true;
         List.of(uncheckedChildIds, checkingChildIds, clearedChildIds).forEach(LongLinkedOpenHashSet::clear);
-        for (Long2ObjectLinkedOpenHashMap<Item> items : List.of(held, checking, unchecked)) {
+        for (Long2ObjectLinkedOpenHashMap<Item> items : List.of(checking, unchecked)) {
             items.values().forEach(item -> item.release.accept(0));
             items.clear();
         }
+        session.effects.discardHolds();
     }
 
     void onTick(long nowMillis) {
         if (check == null && unchecked.isEmpty() && uncheckedChildIds.isEmpty()) {
-            rechecking = false;
+            rechecking = rechecking && hasFurtherEffects();
         } else if (check == null) {
             check = createCheck();
+            lateRecheck = rechecking && hasFurtherEffects();
             checkMillis = nowMillis;
             resendMillis = nowMillis;
         }
@@ -121,6 +131,10 @@ final class EffectHolds {
             resendMillis = nowMillis + RESEND_MILLIS;
             context.group.send(check);
         }
+    }
+
+    private boolean hasFurtherEffects() {
+        return session.effects.getUncheckedCount() > 0 || session.effects.isLoadingDueEffects();
     }
 
     private StreamMessage.HoldCheck createCheck() {
@@ -150,7 +164,7 @@ final class EffectHolds {
         LongOpenHashSet taintedIds = new LongOpenHashSet(verdict.taintedRequestIds());
         for (var entry : checking.long2ObjectEntrySet()) {
             if (taintedIds.contains(entry.getValue().requestId)) {
-                held.put(entry.getLongKey(), entry.getValue());
+                session.effects.hold(entry.getLongKey());
             } else {
                 entry.getValue().release.accept(check.policyVersion());
             }
@@ -161,7 +175,7 @@ final class EffectHolds {
             clearedChildIds.removeFirstLong();
         }
         // The effects behind a full or overdue batch have waited as long as it has.
-        rechecking = checking.size() == MAX_BATCH_EFFECTS || isOverdue();
+        rechecking = checking.size() == MAX_BATCH_EFFECTS || isOverdue() || lateRecheck;
         checkingChildIds.clear();
         checking.clear();
         check = null;

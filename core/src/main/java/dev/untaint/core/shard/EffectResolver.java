@@ -140,8 +140,7 @@ final class EffectResolver {
     private void resolve(Resolution resolution, EffectStatus status) {
         MemberEffect effect = resolution.effect;
         if (running.remove(effect.effectId()) != null) {
-            session.effects.remove(effect.effectId());
-            session.stream.append(effect.resolve(epoch, status));
+            session.effects.remove(effect.effectId(), effect.resolve(epoch, status));
             session.repair.addProgress();
             scheduleResume();
         }

@@ -1,37 +1,45 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Starts each delivered child request exactly once. A delivery is rejected while the child runs, by its marker after
- * that, and by its sender's watermark once the marker is deleted. The watermark is saved in the record that deletes
- * markers, so a crash never loses both.
+ * that, and by its sender's watermark once the marker is deleted. A child that cannot start yet leaves no state here:
+ * its sender is told why, and delivers it again without limit.
  */
 final class Inbox {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
-    private static final long EXPIRY_INTERVAL_MILLIS = 1_000;
-    private static final long LOG_INTERVAL_MILLIS = 100;
+    private static final long LOG_INTERVAL_MILLIS = 1_000;
+    private static final int MAX_REASON_LENGTH = 300;
 
-    private record Marker(long childId, long dueMillis, Outcome outcome) {}
+    /** Children that wait for a callee keep running. One handler may take half of these bounds. */
+    private static final int MAX_RUNNING_CHILDREN = 20_000;
 
-    private static final class Sender {
-        final PriorityQueue<Marker> markers =
-                new PriorityQueue<>(Comparator.comparingLong(Marker::dueMillis).thenComparingLong(Marker::childId));
-        long watermarkMillis;
+    private static final long MAX_RUNNING_INPUT_BYTES = 64 << 20;
+
+    private static final class Usage {
+        int childCount;
+        long inputBytes;
+
+        void add(int change, Call call) {
+            childCount += change;
+            inputBytes += (long) change * call.input.length;
+        }
+
+        boolean reachesShare(int divisor) {
+            return childCount >= MAX_RUNNING_CHILDREN / divisor || inputBytes >= MAX_RUNNING_INPUT_BYTES / divisor;
+        }
     }
+
+    final ChildMarkers markers;
 
     private final Session session;
     private final ShardContext context;
@@ -49,46 +57,57 @@ final class Inbox {
         @Override
         public void redirect(Call call, int ownerId) {
             // The sender's watermark is valid only for this shard, so the sender itself must deliver to the owner.
-            runningIds.remove(call.request.id());
+            removeRunningChild(call);
         }
     };
-    private final Map<Integer, Sender> senders = new LinkedHashMap<>();
-    private final Long2ObjectOpenHashMap<Marker> markers = new Long2ObjectOpenHashMap<>();
-    private final LongOpenHashSet runningIds = new LongOpenHashSet();
-    private long expiryMillis;
+
+    private final Long2ObjectOpenHashMap<Call> running = new Long2ObjectOpenHashMap<>();
+    private final Usage totalUsage = new Usage();
+    private final Map<String, Usage> usageByHandler = new HashMap<>();
     private long logMillis = Long.MIN_VALUE;
 
     Inbox(Session session, ShardContext context) {
         this.session = session;
         this.context = context;
-    }
-
-    void restore(RecoveredState state) {
-        state.watermarks().forEach((shardId, millis) -> getSender(shardId.intValue()).watermarkMillis = millis);
-        state.markers()
-                .forEach((childId, marker) -> addMarker(new Marker(
-                        childId,
-                        marker.dueMillis(),
-                        Objects.requireNonNullElse(marker.outcome(), Outcome.UNAVAILABLE))));
+        markers = new ChildMarkers(session, context);
     }
 
     void onDeliver(CallMessage.Deliver delivery) {
         long childId = delivery.request().id();
-        if (!session.isRecovered() || session.isDraining() || runningIds.contains(childId)) {
+        Call call = running.get(childId);
+        if (call != null) {
+            reportRunning(call);
             return;
         }
-        Sender sender = getSender(Ids.getShardId(childId));
-        sender.watermarkMillis = Math.max(sender.watermarkMillis, delivery.watermarkMillis());
-        Marker marker = markers.get(childId);
-        if (marker != null) {
-            reportEnd(childId, marker.outcome(), false);
-        } else if (delivery.dueMillis() >= sender.watermarkMillis) {
+        if (!session.isRecovered() || session.isDraining()) {
+            return;
+        }
+        long watermarkMillis = markers.updateWatermark(delivery);
+        Outcome outcome;
+        try {
+            outcome = markers.findOutcome(childId);
+        } catch (RuntimeException error) {
+            session.onStoreError(error);
+            return;
+        }
+        if (outcome != null) {
+            reportEnd(childId, outcome, false);
+        } else if (delivery.dueMillis() >= watermarkMillis) {
             startChild(delivery);
         }
     }
 
+    /** Tells the sender that the child with the root {@code call} takes long, so that it delivers others meanwhile. */
+    void reportRunning(Call call) {
+        if (call.waitReason == null) {
+            reportWait(call.request.id(), WaitCause.RUNNING, "it is running on " + context.info.getName());
+        } else {
+            reportWait(
+                    call.request.id(), WaitCause.BLOCKED, "it has started, and waits for a call: " + call.waitReason);
+        }
+    }
+
     private void startChild(CallMessage.Deliver delivery) {
-        HandlerInfo handler = context.code.findHandler(delivery.handler());
         Call call = new Call(
                 origin,
                 delivery.request(),
@@ -99,79 +118,79 @@ final class Inbox {
                 delivery.input(),
                 false);
         call.childDueMillis = delivery.dueMillis();
-        runningIds.add(delivery.request().id());
+        HandlerInfo handler = context.code.findHandler(call.handler);
         if (handler == null || handler.query()) {
-            onCallEnded(
-                    call, CallOutput.createFailure(Outcome.INVALID_REQUEST, "the service has no such command handler"));
+            deferChild(call, context.info.getName() + " has no command handler " + call.handler);
+        } else if (totalUsage.reachesShare(1) || getUsage(call).reachesShare(2)) {
+            deferChild(call, context.info.getName() + " has too many running child requests");
         } else {
+            running.put(call.request.id(), call);
+            addUsage(1, call);
             session.calls.startRoot(call);
         }
     }
 
     private void onCallEnded(Call call, CallOutput output) {
-        long childId = call.request.id();
         Outcome outcome = output.outcome();
-        if (outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE) {
-            logFailure(call, output);
-        }
-        if (call.markerPosition == 0 && outcome == Outcome.UNAVAILABLE) {
-            // It is delivered again. A limit on that would lose child requests to a long enough outage.
-            runningIds.remove(childId);
+        if (call.markerPosition == 0 && outcome != Outcome.REQUEST_UNDONE) {
+            removeRunningChild(call);
+            if (outcome == Outcome.PRINCIPAL_CONTAINED) {
+                reportWait(call.request.id(), WaitCause.CONTAINED, output.getMessage());
+            } else {
+                deferChild(call, output.getMessage());
+            }
             return;
         }
+        if (outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE) {
+            logProblem(call, "failed with " + outcome, output.getMessage());
+        }
         session.stream.awaitDurable(call.markerPosition, () -> {
-            runningIds.remove(childId);
+            removeRunningChild(call);
             if (call.markerPosition != 0) {
-                addMarker(new Marker(childId, call.childDueMillis, outcome));
+                markers.add(call, outcome);
             }
             reportEnd(
-                    childId, outcome, call.saturated || session.outbox.isSaturated() || session.effects.isSaturated());
+                    call.request.id(),
+                    outcome,
+                    call.saturated || session.outbox.isSaturated() || session.effects.isSaturated());
         });
     }
 
-    /** The sender's stream records every final failure, so the process log may skip those of a burst. */
-    private void logFailure(Call call, CallOutput output) {
+    private void removeRunningChild(Call call) {
+        running.remove(call.request.id());
+        addUsage(-1, call);
+    }
+
+    private void addUsage(int change, Call call) {
+        totalUsage.add(change, call);
+        getUsage(call).add(change, call);
+    }
+
+    private Usage getUsage(Call call) {
+        return usageByHandler.computeIfAbsent(call.handler, _ -> new Usage());
+    }
+
+    private void deferChild(Call call, String reason) {
+        logProblem(call, "waits", reason);
+        reportWait(call.request.id(), WaitCause.BLOCKED, reason);
+    }
+
+    /** The sender knows every wait and failure, so the process log may skip those of a burst. */
+    private void logProblem(Call call, String problem, String message) {
         long now = context.getMonotonicMillis();
         if (now >= logMillis) {
             logMillis = now + LOG_INTERVAL_MILLIS;
-            String detail = (call.handler + ": " + output.getMessage()).replaceAll("\\p{Cntrl}", " ");
-            LOG.warn(
-                    "child request {} failed with {} in {}",
-                    Ids.formatRequestId(call.request.id()),
-                    output.outcome(),
-                    detail);
+            String detail = (call.handler + ": " + message).replaceAll("\\p{Cntrl}", " ");
+            LOG.warn("child request {} {} in {}", Ids.formatRequestId(call.request.id()), problem, detail);
         }
+    }
+
+    private void reportWait(long childId, WaitCause cause, String reason) {
+        String shortReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+        session.send(Ids.getShardId(childId), new CallMessage.ChildWaiting(childId, cause, shortReason));
     }
 
     private void reportEnd(long childId, Outcome outcome, boolean saturated) {
         session.send(Ids.getShardId(childId), new CallMessage.ChildEnded(childId, outcome, saturated));
-    }
-
-    void onTick(long nowMillis) {
-        if (nowMillis < expiryMillis || !session.isDispatching(nowMillis)) {
-            return;
-        }
-        expiryMillis = nowMillis + EXPIRY_INTERVAL_MILLIS;
-        senders.forEach((shardId, sender) -> {
-            LongArrayList childIds = new LongArrayList();
-            while (!sender.markers.isEmpty() && sender.markers.element().dueMillis() < sender.watermarkMillis) {
-                long childId = sender.markers.remove().childId();
-                markers.remove(childId);
-                childIds.add(childId);
-            }
-            if (!childIds.isEmpty()) {
-                session.stream.append(
-                        new StreamRecord.MarkersExpired(shardId, sender.watermarkMillis, childIds.toLongArray()));
-            }
-        });
-    }
-
-    private void addMarker(Marker marker) {
-        markers.put(marker.childId(), marker);
-        getSender(Ids.getShardId(marker.childId())).markers.add(marker);
-    }
-
-    private Sender getSender(int shardId) {
-        return senders.computeIfAbsent(shardId, _ -> new Sender());
     }
 }

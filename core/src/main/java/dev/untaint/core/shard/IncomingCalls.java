@@ -5,6 +5,7 @@ import dev.untaint.core.record.Outcome;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Starts the synchronous calls that arrive, takes their callers' confirmations, and sends their replies. */
 final class IncomingCalls {
@@ -16,8 +17,10 @@ final class IncomingCalls {
         private final int nodeId;
         private final long callId;
         private final CallMessage.Invoke invoke;
+        private final Consumer<CallMessage> answerSink;
 
-        private Caller(int nodeId, CallMessage.Invoke invoke) {
+        private Caller(int nodeId, CallMessage.Invoke invoke, Consumer<CallMessage> answerSink) {
+            this.answerSink = answerSink;
             this.nodeId = nodeId;
             this.callId = invoke.callId();
             this.invoke = invoke;
@@ -37,24 +40,24 @@ final class IncomingCalls {
 
         void reply(Call call, CallOutput output, boolean confirmed) {
             stopAwaitingConfirmation(call);
-            session.send(
-                    nodeId,
-                    new CallMessage.Reply(
-                            callId,
-                            output.outcome(),
-                            output.body(),
-                            Math.max(call.epoch, call.requiredEpoch),
-                            call.underRepair,
-                            confirmed,
-                            call.callCount,
-                            call.pausedMillis,
-                            call.saturated || (!call.queryHandler && session.findSaturation() != null),
-                            call.mayHaveOutputs()));
+            answerSink.accept(new CallMessage.Reply(
+                    callId,
+                    output.outcome(),
+                    output.body(),
+                    Math.max(call.epoch, call.requiredEpoch),
+                    call.underRepair,
+                    confirmed,
+                    call.callCount,
+                    call.pausedMillis,
+                    call.saturated || (!call.queryHandler && session.findSaturation() != null),
+                    call.mayHaveOutputs()));
         }
 
         @Override
         public void respond(Call call, CallOutput output) {
-            if (!call.replied) {
+            if (call.isInChildRequest() && !call.committed && output.outcome() != Outcome.REQUEST_UNDONE) {
+                answerSink.accept(new CallMessage.Deferred(callId, output.getMessage()));
+            } else if (!call.replied) {
                 reply(call, output, true);
             } else if (output.outcome() == Outcome.OK) {
                 confirmations.add(nodeId, callId);
@@ -71,7 +74,11 @@ final class IncomingCalls {
         @Override
         public void redirect(Call call, int ownerId) {
             stopAwaitingConfirmation(call);
-            session.send(ownerId, new CallMessage.RedirectedInvoke(nodeId, invoke));
+            if (call.isInChildRequest()) {
+                answerSink.accept(new CallMessage.Deferred(callId, context.info.getName() + " no longer owns the key"));
+            } else {
+                session.send(ownerId, new CallMessage.RedirectedInvoke(nodeId, invoke));
+            }
         }
     }
 
@@ -90,7 +97,22 @@ final class IncomingCalls {
     }
 
     void onInvoke(int senderNodeId, CallMessage.Invoke invoke) {
-        Caller caller = new Caller(senderNodeId, invoke);
+        startCall(senderNodeId, invoke, answer -> session.send(senderNodeId, answer));
+    }
+
+    void onLinkInvoke(int senderNodeId, long linkId, CallMessage.Invoke invoke) {
+        if (senderNodeId == context.info.id()) {
+            onInvoke(senderNodeId, invoke);
+            return;
+        }
+        Consumer<CallMessage> answerSink = session.incomingLinks.acceptCall(senderNodeId, linkId, invoke.callId());
+        if (answerSink != null) {
+            startCall(senderNodeId, invoke, answerSink);
+        }
+    }
+
+    private void startCall(int senderNodeId, CallMessage.Invoke invoke, Consumer<CallMessage> answerSink) {
+        Caller caller = new Caller(senderNodeId, invoke, answerSink);
         HandlerInfo handler = context.code.findHandler(invoke.handler());
         // The caller's view decides: it sends its confirmation only if it expected a command handler.
         Call call = new Call(
@@ -114,6 +136,9 @@ final class IncomingCalls {
                     CallOutput.createFailure(
                             Outcome.INVALID_REQUEST,
                             "service " + context.info.service() + " has no " + kind + invoke.handler()));
+        } else if (session.stop.refusesCall(call.request)) {
+            caller.respond(
+                    call, CallOutput.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
         } else {
             session.calls.start(call);
         }

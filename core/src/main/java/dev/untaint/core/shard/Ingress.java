@@ -22,12 +22,12 @@ final class Ingress {
 
     private final class ForwardedRequest extends PendingReplies.Entry {
         final int inputBytes;
-        final boolean command;
+
         final Consumer<IngressResponse> onResponse;
 
         ForwardedRequest(int nodeId, int inputBytes, boolean command, Consumer<IngressResponse> onResponse) {
-            super(nodeId);
-            this.command = command;
+            super(nodeId, command);
+
             this.inputBytes = inputBytes;
             this.onResponse = onResponse;
         }
@@ -39,7 +39,7 @@ final class Ingress {
 
         @Override
         void fail(String reason) {
-            respond(IngressResponse.createFailure(Outcome.ofInterruption(command), reason));
+            respond(IngressResponse.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
         }
     }
 
@@ -172,10 +172,10 @@ final class Ingress {
         context.count(Counter.REQUESTS_FORWARDED);
         countRequest(1, request.input().length);
         boolean command = !findPublicHandler(request.handler()).query();
-        long callId =
-                session.pendingReplies.add(new ForwardedRequest(ownerId, request.input().length, command, onResponse));
-        session.send(
-                ownerId,
+        var entry = new ForwardedRequest(ownerId, request.input().length, command, onResponse);
+        long callId = session.pendingReplies.add(entry);
+        session.pendingReplies.send(
+                entry,
                 new CallMessage.Forward(
                         callId,
                         request.key(),

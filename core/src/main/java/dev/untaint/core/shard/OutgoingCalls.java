@@ -31,13 +31,27 @@ final class OutgoingCalls {
             pausedMillisBefore = caller.pausedMillis;
             pendingCount = callCount;
         }
+
+        CallMessage.Invoke createInvoke(long callId, CallTarget target, String path, int callBudget) {
+            return new CallMessage.Invoke(
+                    callId,
+                    caller.request,
+                    caller.epoch,
+                    path,
+                    target.key(),
+                    target.handler(),
+                    target.queryHandler(),
+                    callerConfirmed,
+                    target.input(),
+                    callBudget);
+        }
     }
 
     /** One call. It stays pending until it has both a reply and a confirmation. */
     private final class Callee extends PendingReplies.Entry {
         final Join join;
         final int index;
-        final boolean command;
+
         long callId;
         /** Differs from {@code nodeId} after a redirect. */
         int ownerNodeId;
@@ -46,10 +60,10 @@ final class OutgoingCalls {
         boolean confirmed;
 
         Callee(int nodeId, Join join, int index, boolean command) {
-            super(nodeId);
+            super(nodeId, command);
             this.join = join;
             this.index = index;
-            this.command = command;
+
             ownerNodeId = nodeId;
         }
 
@@ -59,7 +73,40 @@ final class OutgoingCalls {
                 // The caller has used values whose read records may be lost, so it must never write or succeed.
                 session.calls.abort(join.caller, Outcome.UNAVAILABLE, reason);
             } else {
-                complete(join, index, CallOutput.createFailure(Outcome.ofInterruption(command), reason));
+                join.caller.outputSourceCount -= command && !mayHaveOutputs() ? 1 : 0;
+                complete(join, index, CallOutput.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
+            }
+        }
+    }
+
+    /** One call of a child request. */
+    private final class ChildCallee extends OutgoingLinks.LinkedCall {
+        final Join join;
+        final int index;
+        final String path;
+        final int callBudget;
+
+        ChildCallee(Join join, int index, CallTarget target, String path, int callBudget) {
+            super(join.caller, target);
+            this.join = join;
+            this.index = index;
+            this.path = path;
+            this.callBudget = callBudget;
+        }
+
+        @Override
+        CallMessage.Invoke createInvoke(long callId) {
+            return join.createInvoke(callId, target, path, callBudget);
+        }
+
+        @Override
+        void onReply(CallMessage.Reply reply) {
+            if (reply.outcome() == Outcome.OUTCOME_UNKNOWN) {
+                // A handler that caught this failure would hide that the request is incomplete.
+                session.calls.abort(
+                        caller, reply.outcome(), new CallOutput(reply.outcome(), reply.body()).getMessage());
+            } else {
+                acceptReply(join, index, !target.queryHandler(), reply);
             }
         }
     }
@@ -126,22 +173,14 @@ final class OutgoingCalls {
         }
         int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
                 .id();
+        caller.outputSourceCount += target.queryHandler() ? 0 : 1;
+        if (caller.isInChildRequest()) {
+            session.outgoingLinks.start(new ChildCallee(join, index, target, path, callBudget));
+            return;
+        }
         Callee callee = new Callee(nodeId, join, index, !target.queryHandler());
-        caller.outputSourceCount += callee.command ? 1 : 0;
         callee.callId = session.pendingReplies.add(callee);
-        session.send(
-                nodeId,
-                new CallMessage.Invoke(
-                        callee.callId,
-                        caller.request,
-                        caller.epoch,
-                        path,
-                        target.key(),
-                        target.handler(),
-                        target.queryHandler(),
-                        join.callerConfirmed,
-                        target.input(),
-                        callBudget));
+        session.pendingReplies.send(callee, join.createInvoke(callee.callId, target, path, callBudget));
         if (!join.callerConfirmed && !target.queryHandler()) {
             confirmWhenDurable(callee);
         }
@@ -179,25 +218,33 @@ final class OutgoingCalls {
         }
     }
 
-    void onReply(CallMessage.Reply reply) {
-        if (!(session.pendingReplies.find(reply.callId()) instanceof Callee callee) || callee.replied) {
+    void onReply(int senderNodeId, CallMessage.Reply reply) {
+        if (!(session.pendingReplies.find(reply.callId()) instanceof Callee callee)) {
+            session.outgoingLinks.onReply(senderNodeId, reply);
             return;
         }
-        Call caller = callee.join.caller;
+        if (callee.replied) {
+            return;
+        }
         callee.replied = true;
         if (reply.confirmed() || callee.confirmed) {
             session.pendingReplies.remove(reply.callId());
         } else {
             callee.join.unconfirmedCount++;
         }
+        acceptReply(callee.join, callee.index, callee.command, reply);
+    }
+
+    private void acceptReply(Join join, int index, boolean command, CallMessage.Reply reply) {
+        Call caller = join.caller;
         caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
         caller.callCount += reply.callCount();
-        caller.outputSourceCount -= callee.command && !reply.mayHaveOutputs() ? 1 : 0;
+        caller.outputSourceCount -= command && !reply.mayHaveOutputs() ? 1 : 0;
         caller.underRepair |= reply.underRepair();
         caller.saturated |= reply.saturated();
-        caller.pausedMillis = Math.max(caller.pausedMillis, callee.join.pausedMillisBefore + reply.pausedMillis());
+        caller.pausedMillis = Math.max(caller.pausedMillis, join.pausedMillisBefore + reply.pausedMillis());
         if (reply.outcome() != Outcome.REQUEST_UNDONE) {
-            complete(callee.join, callee.index, new CallOutput(reply.outcome(), reply.body()));
+            complete(join, index, new CallOutput(reply.outcome(), reply.body()));
         } else if (caller.query) {
             session.calls.restartQuery(caller, reply.epoch());
         } else {

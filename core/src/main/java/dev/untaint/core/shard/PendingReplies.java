@@ -1,30 +1,48 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.message.CallMessage;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The calls and forwarded requests that other shards have yet to answer. Each fails on a disconnect or on silence. */
+/**
+ * The calls and forwarded requests that other shards have yet to answer. Each fails on a disconnect or on silence.
+ *
+ * <p>A command that has been sent and gets no answer has an unknown outcome. So once a shard has failed to answer, a command
+ * for it is sent only after it has answered a probe, and otherwise fails with the certainty that it has not run.
+ */
 final class PendingReplies {
     /** What waits for one answer. */
     abstract static class Entry {
         final int nodeId;
+        final boolean command;
         private long deadlineMillis;
+        private @Nullable CallMessage unsentMessage;
 
-        Entry(int nodeId) {
+        Entry(int nodeId, boolean command) {
             this.nodeId = nodeId;
+            this.command = command;
+        }
+
+        /** Returns whether the receiver may write, send or emit for this entry. */
+        boolean mayHaveOutputs() {
+            return command && unsentMessage == null;
         }
 
         /** The entry has been removed, and its answer may never come. */
         abstract void fail(String reason);
     }
 
+    private final Session session;
     private final ShardContext context;
+    private final IntOpenHashSet unreachableIds = new IntOpenHashSet();
     private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
 
-    PendingReplies(ShardContext context) {
+    PendingReplies(Session session, ShardContext context) {
+        this.session = session;
         this.context = context;
     }
 
@@ -37,6 +55,32 @@ final class PendingReplies {
         long callId = context.createMessageId();
         entries.put(callId, entry);
         return callId;
+    }
+
+    void send(Entry entry, CallMessage message) {
+        if (entry.command && unreachableIds.contains(entry.nodeId)) {
+            entry.unsentMessage = message;
+            session.send(entry.nodeId, new CallMessage.Probe());
+        } else {
+            session.send(entry.nodeId, message);
+        }
+    }
+
+    void onProbeReply(int nodeId) {
+        if (unreachableIds.remove(nodeId)) {
+            for (Entry entry : entries.values()) {
+                CallMessage message = entry.unsentMessage;
+                if (message != null && entry.nodeId == nodeId) {
+                    entry.unsentMessage = null;
+                    session.send(nodeId, message);
+                }
+            }
+        }
+    }
+
+    void onDisconnect(int nodeId) {
+        unreachableIds.add(nodeId);
+        failEntries(entry -> entry.nodeId == nodeId, "is unreachable");
     }
 
     @Nullable Entry find(long callId) {
@@ -69,6 +113,7 @@ final class PendingReplies {
         List<Entry> failed = new ArrayList<>();
         entries.values().removeIf(entry -> condition.test(entry) && failed.add(entry));
         for (Entry entry : failed) {
+            unreachableIds.add(entry.nodeId);
             entry.fail(context.topology.getShard(entry.nodeId).getName() + " " + problem);
         }
     }

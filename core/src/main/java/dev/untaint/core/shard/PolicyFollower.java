@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
@@ -14,7 +15,6 @@ final class PolicyFollower {
     final EffectHolds effectHolds;
     final Resubmitter resubmitter;
     final WriteGuards writeGuards;
-    final CalleeProbes probes;
 
     private final Session session;
     private final ShardContext context;
@@ -30,7 +30,6 @@ final class PolicyFollower {
         effectHolds = new EffectHolds(session, context);
         resubmitter = new Resubmitter(session, context);
         writeGuards = new WriteGuards(session, context);
-        probes = new CalleeProbes(session, context);
     }
 
     Policy getPolicy() {
@@ -79,7 +78,7 @@ final class PolicyFollower {
 
     void onTick(long nowMillis) {
         writeGuards.onTick(nowMillis);
-        probes.onTick();
+
         if (policy.version() > 0) {
             if (verdictEpoch != session.repair.getEpoch()) {
                 discardVerdicts(); // The repair may have excluded a request, or undone what tainted one.
@@ -104,7 +103,11 @@ final class PolicyFollower {
     private StreamMessage.PolicyStatus createStatus() {
         return new StreamMessage.PolicyStatus(
                 policy.version(),
-                heldCountKnown ? new StreamMessage.HeldCounts(effectHolds.getHeldCount(), 0) : null,
+                heldCountKnown && effectHolds.isCountComplete()
+                        ? new StreamMessage.HeldCounts(
+                                effectHolds.getHeldCount(),
+                                session.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
+                        : null,
                 worklistEffectCount,
                 resubmitter.findDurableProgress());
     }

@@ -3,40 +3,50 @@ package dev.untaint.core.shard;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
-import dev.untaint.core.store.StoredEffect;
-import dev.untaint.core.store.StoredMarker;
 import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 
-/** What a shard keeps in memory of its store: everything but the fields. */
+/**
+ * The small tables of a store. The owners of the others read them with a {@link TableScan}.
+ *
+ * @param sends only the resubmitted requests
+ */
 record RecoveredState(
         int epoch,
         int finishedEpoch,
         long changedFields,
         Map<Long, StoredSend> sends,
-        Map<Long, StoredEffect> effects,
-        Set<Long> attemptedEffectIds,
-        Map<Long, StoredMarker> markers,
+
         Map<Long, Long> watermarks,
         ResubmissionProgress resubmission) {
 
+    /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
     static RecoveredState read(Store store) {
+        DueQueueGroup.deleteQueues(store);
         Map<Long, Long> repair = readTable(store, Table.REPAIR, StoreLayout.NUMBER_CODEC::decode);
         return new RecoveredState(
                 repair.getOrDefault(StoreLayout.REPAIR_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
-                readTable(store, Table.SEND, StoredSend.CODEC::decode),
-                readTable(store, Table.EFFECT, StoredEffect.CODEC::decode),
-                readTable(store, Table.ATTEMPT, value -> value).keySet(),
-                readTable(store, Table.MARKER, StoredMarker.CODEC::decode),
+                readResubmittedSends(store),
                 readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
                 readTable(store, Table.RESUBMISSION, StoreLayout.PROGRESS_CODEC::decode)
                         .getOrDefault(0L, ResubmissionProgress.createEmpty(0)));
+    }
+
+    private static Map<Long, StoredSend> readResubmittedSends(Store store) {
+        Map<Long, StoredSend> sends = new LinkedHashMap<>();
+        store.scan(Table.SEND.getPrefix(), (key, value) -> {
+            StoredSend stored = StoredSend.CODEC.decode(value);
+            if (stored.getChild().isResubmitted()) {
+                sends.put(Table.parseId(key), stored);
+            }
+            return true;
+        });
+        return sends;
     }
 
     private static <T> Map<Long, T> readTable(Store store, Table table, Function<byte[], T> decoder) {

@@ -30,6 +30,11 @@ public interface ServiceCode {
         return List.of();
     }
 
+    /** Returns false for a type that only another version of the service has. */
+    default boolean hasEffectType(String type) {
+        return true;
+    }
+
     /** Starts one attempt. {@code onCompletion} gets whether it succeeded, once, later, on the owner thread. */
     void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
 

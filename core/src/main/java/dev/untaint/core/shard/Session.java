@@ -38,6 +38,10 @@ final class Session {
     final QueryBuffer queryBuffer;
     final Outbox outbox;
     final Inbox inbox;
+    final InterruptedChildren interruptedChildren;
+    final OutgoingLinks outgoingLinks;
+    final IncomingLinks incomingLinks;
+    final GracefulStop stop;
     final Effects effects;
     final Lookups lookups;
     final RepairFollower repair;
@@ -55,9 +59,14 @@ final class Session {
     private boolean draining;
     private boolean closed;
 
-    Session(ShardContext context, StoreWriter storeWriter, Consumer<RuntimeException> onCorruption) {
+    Session(
+            ShardContext context,
+            StoreWriter storeWriter,
+            IncomingLinks incomingLinks,
+            Consumer<RuntimeException> onCorruption) {
         this.context = context;
         this.storeWriter = storeWriter;
+        this.incomingLinks = incomingLinks;
         this.onCorruption = onCorruption;
         lastServingMillis = context.getMonotonicMillis();
         stream = new StreamWriter(this, context);
@@ -67,12 +76,15 @@ final class Session {
         admission = new Admission(this, context);
         calls = new CallRunner(this, context);
         confirmations = new Confirmations(this, context);
-        pendingReplies = new PendingReplies(context);
+        pendingReplies = new PendingReplies(this, context);
         outgoingCalls = new OutgoingCalls(this, context);
         incomingCalls = new IncomingCalls(this, context);
         queryBuffer = new QueryBuffer(this, context);
         outbox = new Outbox(this, context);
         inbox = new Inbox(this, context);
+        interruptedChildren = new InterruptedChildren(this, context);
+        outgoingLinks = new OutgoingLinks(this, context);
+        stop = new GracefulStop(this, context);
         effects = new Effects(this, context);
         lookups = new Lookups(this, context);
         repair = new RepairFollower(this, context);
@@ -109,9 +121,11 @@ final class Session {
     }
 
     void onRecovered(RecoveredState state) {
-        outbox.restore(state);
-        inbox.restore(state);
-        effects.restore(state);
+        Runnable restoreEffects = () -> effects.restore(() -> finishRecovery(state));
+        outbox.restore(state, () -> inbox.markers.restore(state, () -> interruptedChildren.restore(restoreEffects)));
+    }
+
+    private void finishRecovery(RecoveredState state) {
         policy.resubmitter.restore(state);
         recovered = true;
         repair.restore(state);
@@ -182,8 +196,10 @@ final class Session {
         recovery.onTick(nowMillis);
         queryBuffer.onTick(nowMillis);
         outbox.onTick(nowMillis);
-        inbox.onTick(nowMillis);
-        effects.startAttempts();
+        inbox.markers.onTick(nowMillis);
+        outgoingLinks.onTick(nowMillis);
+        stop.onTick(nowMillis);
+        effects.onTick(nowMillis);
         lookups.onTick(nowMillis);
         repair.onTick(nowMillis);
         policy.onTick(nowMillis);
@@ -197,13 +213,21 @@ final class Session {
             case CallMessage.Invoke invoke -> incomingCalls.onInvoke(senderNodeId, invoke);
             case CallMessage.RedirectedInvoke(int nodeId, var invoke) -> incomingCalls.onInvoke(nodeId, invoke);
             case CallMessage.RedirectedForward(int nodeId, var forward) -> ingress.onForward(nodeId, forward);
-            case CallMessage.Reply reply -> outgoingCalls.onReply(reply);
+            case CallMessage.Reply reply -> outgoingCalls.onReply(senderNodeId, reply);
             case CallMessage.Confirm confirm -> outgoingCalls.onConfirm(confirm);
             case CallMessage.CallerConfirm confirm -> incomingCalls.onCallerConfirm(senderNodeId, confirm);
             case CallMessage.CallerConfirmRequest(long callId) -> outgoingCalls.onConfirmRequest(senderNodeId, callId);
             case CallMessage.KeepAlive(long callId) -> pendingReplies.keepAlive(callId);
-            case CallMessage.Probe _ -> policy.probes.onProbe(senderNodeId);
-            case CallMessage.ProbeReply _ -> policy.probes.onReply(senderNodeId);
+            case CallMessage.Probe _ -> send(senderNodeId, new CallMessage.ProbeReply());
+            case CallMessage.ProbeReply _ -> pendingReplies.onProbeReply(senderNodeId);
+            case CallMessage.LinkSync sync -> incomingLinks.onSync(senderNodeId, sync);
+            case CallMessage.LinkState state -> outgoingLinks.onLinkState(senderNodeId, state);
+            case CallMessage.LinkInvoke(long linkId, var invoke) ->
+                incomingCalls.onLinkInvoke(senderNodeId, linkId, invoke);
+            case CallMessage.Deferred deferred -> outgoingLinks.onDeferred(senderNodeId, deferred);
+            case CallMessage.LinkClosed(long linkId) -> outgoingLinks.onLinkClosed(senderNodeId, linkId);
+            case CallMessage.Stopping(long[] requestIds) -> stop.onAnnouncement(senderNodeId, requestIds);
+            case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
             case CallMessage.Deliver delivery -> inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);
         }
@@ -240,8 +264,9 @@ final class Session {
         return value -> execute(() -> callback.accept(value));
     }
 
-    /** Takes no more requests, deliveries or effects. Calls of requests that run elsewhere are still served. */
+    /** Takes no more requests, deliveries or effects. {@link GracefulStop} decides about calls. */
     void drain() {
+        stop.start();
         draining = true;
     }
 

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class Shard {
+    /** The longest time for which {@link #stop} waits for running calls. */
+    public static final long MAX_DRAIN_MILLIS = GracefulStop.MAX_MILLIS;
+
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long TICK_MILLIS = 50;
     private static final long OPEN_RESEND_MILLIS = 200;
@@ -43,7 +46,6 @@ public final class Shard {
     /** After this many unanswered requests, the shard asks the metadata group's nodes whether its stream has moved. */
     private static final int OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST = 25;
 
-    private static final long DRAIN_TIMEOUT_MILLIS = 3_000;
     private static final long RELEASE_TIMEOUT_MILLIS = 2_000;
 
     private enum Phase {
@@ -56,6 +58,7 @@ public final class Shard {
 
     private final ShardContext context;
     private final StoreWriter storeWriter;
+    private final IncomingLinks incomingLinks;
     private final long processId;
 
     private Session session;
@@ -89,8 +92,9 @@ public final class Shard {
             ServiceCode code) {
         context = new ShardContext(info, topology, options, environment, store, feedStore, code);
         storeWriter = new StoreWriter(context, this::rebuildStore);
+        incomingLinks = new IncomingLinks(context);
         processId = environment.random().nextLong();
-        session = new Session(context, storeWriter, this::rebuildStore);
+        session = new Session(context, storeWriter, incomingLinks, this::rebuildStore);
         context.events.setRecovery(() -> restartSession("has failed with an internal error"));
     }
 
@@ -128,10 +132,11 @@ public final class Shard {
             if (context.group.isLeader(nodeId)) {
                 session.stream.onLeaderLost(-1);
             }
-            session.pendingReplies.failEntries(entry -> entry.nodeId == nodeId, "is unreachable");
+            session.pendingReplies.onDisconnect(nodeId);
             session.incomingCalls.onDisconnect(nodeId);
             session.outbox.onDisconnect(nodeId);
-            session.policy.probes.onDisconnect(nodeId);
+            session.outgoingLinks.onDisconnect(nodeId);
+            incomingLinks.onDisconnect(nodeId);
         });
     }
 
@@ -161,7 +166,7 @@ public final class Shard {
                 finishStop();
             } else if (phase == Phase.OPEN) {
                 session.drain();
-                enterPhase(Phase.DRAINING, DRAIN_TIMEOUT_MILLIS);
+                phase = Phase.DRAINING;
             }
         });
     }
@@ -177,7 +182,12 @@ public final class Shard {
                 session.repair.getEpoch(),
                 session.calls.getCallCount(),
                 session.outbox.getPendingCount(),
+                session.outbox.getWaitingCount(CallMessage.WaitCause.BLOCKED),
+                session.outgoingLinks.getWaitingCount(),
+                session.interruptedChildren.getCount(),
                 session.effects.getPendingCount(),
+                session.policy.effectHolds.getHeldCount(),
+                session.outbox.getHeapBytes() + session.effects.getHeapBytes() + session.inbox.markers.getHeapBytes(),
                 session.stream.getBacklogBytes(),
                 session.cache.getBytes());
     }
@@ -194,14 +204,14 @@ public final class Shard {
         if (phase == Phase.OPENING && expired) {
             requestStream();
         } else if (phase == Phase.DRAINING) {
-            continueDrain(expired);
-        } else if (phase == Phase.RELEASING && (expired || session.stream.isReleased())) {
+            continueDrain(now);
+        } else if (phase == Phase.RELEASING && (expired || (incomingLinks.close(now) && session.stream.isReleased()))) {
             finishStop();
         }
     }
 
-    private void continueDrain(boolean expired) {
-        if (expired || session.isIdle()) {
+    private void continueDrain(long nowMillis) {
+        if (session.stop.advance(nowMillis)) {
             session.close("is stopping");
             session.queryBuffer.flush();
             session.stream.release();
@@ -330,7 +340,7 @@ public final class Shard {
         try {
             session.close(reason);
         } finally {
-            session = new Session(context, storeWriter, this::rebuildStore);
+            session = new Session(context, storeWriter, incomingLinks, this::rebuildStore);
             openSequence++;
             requestStream();
         }

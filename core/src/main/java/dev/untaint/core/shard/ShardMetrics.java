@@ -5,6 +5,8 @@ import java.util.Map;
 /**
  * A snapshot of a shard's counters and gauges.
  *
+ * @param blockedSends child requests whose receiver lacks their handler, a callee or capacity
+ * @param waitingCalls calls of child requests whose callee is down, or lacks their handler
  * @param logBacklogBytes records that are not yet durable
  */
 public record ShardMetrics(
@@ -13,6 +15,11 @@ public record ShardMetrics(
         int epoch,
         int activeCalls,
         long pendingSends,
+        long blockedSends,
+        long waitingCalls,
+        long interruptedChildren,
         long pendingEffects,
+        long heldEffects,
+        long outboxMemoryBytes,
         long logBacklogBytes,
         long cacheBytes) {}

@@ -19,4 +19,9 @@ public record ShardOptions(
     public ShardOptions(Limits limits, boolean trackingEnabled, long cacheBytes, long timeoutMillis) {
         this(limits, trackingEnabled, cacheBytes, timeoutMillis, DEFAULT_FEED_MEMORY_BYTES);
     }
+
+    /** Returns the heap for each of: pending sends, pending effects and markers. The rest stays in the store. */
+    long getQueueBytes() {
+        return cacheBytes / 4;
+    }
 }

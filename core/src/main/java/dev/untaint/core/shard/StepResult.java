@@ -12,6 +12,9 @@ public sealed interface StepResult {
     /** The call fails. The step's writes, sends and emits are discarded. */
     record Fail(Outcome outcome, String message) implements StepResult {}
 
+    /** This version of the service cannot start the call of a child request, so it is tried again later. */
+    record Defer(String reason) implements StepResult {}
+
     /** The calls run in parallel, and the next step starts when all have ended. */
     record Call(List<CallTarget> targets) implements StepResult {}
 

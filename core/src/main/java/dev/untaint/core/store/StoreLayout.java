@@ -4,9 +4,11 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -58,6 +60,12 @@ public final class StoreLayout {
                 sink.accept(
                         new Mutation(Table.RESUBMISSION.createKey(0), PROGRESS_CODEC.encode(resubmitted.progress())));
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
+            case StreamRecord.ChildFinished finished ->
+                sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));
+            case StreamRecord.SendInterrupted(ChildSummary child) ->
+                sink.accept(new Mutation(Table.INTERRUPTED.createKey(child.id()), ChildSummary.CODEC.encode(child)));
+            case StreamRecord.InterruptionsDismissed(long[] childIds) ->
+                Arrays.stream(childIds).forEach(childId -> sink.accept(createDeletion(Table.INTERRUPTED, childId)));
             case StreamRecord.MarkersExpired expired -> {
                 sink.accept(createNumber(Table.WATERMARK, expired.senderShardId(), expired.watermarkMillis()));
                 for (long childId : expired.childIds()) {
@@ -126,8 +134,7 @@ public final class StoreLayout {
                 ? Ids.getTimeMillis(step.request().id())
                 : step.childDueMillis();
         if (dueMillis != 0) {
-            byte[] marker = StoredMarker.CODEC.encode(new StoredMarker(dueMillis, step.outcome()));
-            sink.accept(new Mutation(Table.MARKER.createKey(step.request().id()), marker));
+            sink.accept(createMarker(step.request().id(), dueMillis, step.outcome()));
         }
         for (Op op : step.ops()) {
             switch (op) {
@@ -148,6 +155,11 @@ public final class StoreLayout {
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
             }
         }
+    }
+
+    private static Mutation createMarker(long childId, long dueMillis, @Nullable Outcome outcome) {
+        return new Mutation(
+                Table.MARKER.createKey(childId), StoredMarker.CODEC.encode(new StoredMarker(dueMillis, outcome)));
     }
 
     private static void removeEffect(long effectId, Consumer<Mutation> sink) {

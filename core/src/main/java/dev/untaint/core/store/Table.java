@@ -16,6 +16,10 @@ public enum Table {
     MARKER('M'),
     /** By sender shard id: the watermark, as a number. */
     WATERMARK('W'),
+    /** By child id: the summary of an interrupted child request that this shard has sent. */
+    INTERRUPTED('I'),
+    /** The order of the entries that a shard has spilled from memory. It is the only table that no record changes. */
+    QUEUE('Q'),
     /** By one of the {@code REPAIR_} constants of {@link StoreLayout}: a number. */
     REPAIR('R'),
     /** One entry, with id 0: the progress of the last resubmission. */

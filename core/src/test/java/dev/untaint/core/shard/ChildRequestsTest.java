@@ -120,14 +120,19 @@ class ChildRequestsTest extends ShardFixture {
     }
 
     @Test
-    void growingOutboxRefusesCommandsButNotQueries() {
+    void receiverThatCannotKeepUpThrottlesCommandsButNotQueries() {
         service.define("flood", step -> {
             IntStream.range(0, 30_000).forEach(_ -> step.send("remote", "r", "increment", NO_INPUT, 0));
             return DONE;
         });
         submit("k", "flood");
         advance(100);
-        assertThat(takeMessages(CallMessage.Deliver.class)).hasSize(512);
+        var deliveries = takeMessages(CallMessage.Deliver.class);
+        assertThat(deliveries).hasSize(512);
+        receiveFromRemote(
+                new CallMessage.ChildEnded(deliveries.getFirst().request().id(), Outcome.OK, false));
+        assertThat(getOutcome(submit("k", "flood"))).isEqualTo(Outcome.OK);
+        advance(100);
         assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OVERLOADED);
         assertThat(getOutcome(submit("k", "query"))).isEqualTo(Outcome.OK);
 

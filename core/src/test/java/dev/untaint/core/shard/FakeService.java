@@ -27,6 +27,7 @@ final class FakeService implements ServiceCode {
     final List<Attempt> compensations = new ArrayList<>();
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
+    boolean hasEffectTypes = true;
     int abortCount;
 
     private final Map<String, List<StepBody>> handlers = new HashMap<>();
@@ -102,8 +103,13 @@ final class FakeService implements ServiceCode {
     }
 
     @Override
+    public boolean hasEffectType(String type) {
+        return hasEffectTypes;
+    }
+
+    @Override
     public boolean hasCompensator(String type) {
-        return type.equals("reservation");
+        return hasEffectTypes && type.equals("reservation");
     }
 
     @Override

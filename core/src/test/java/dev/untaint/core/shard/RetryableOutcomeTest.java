@@ -60,6 +60,21 @@ class RetryableOutcomeTest extends ShardFixture {
     }
 
     @Test
+    void commandForUnreachableShardIsSentOnlyAfterProbe() {
+        service.define("relay", _ -> createCall("remote", "r", "increment"), RETHROW);
+        shard.onDisconnect(REMOTE);
+        var response = submit("k", "relay");
+        shard.onDisconnect(REMOTE);
+        settle();
+        assertThat(getOutcome(response)).isEqualTo(Outcome.UNAVAILABLE);
+
+        submit("k", "relay");
+        assertThat(takeMessages(CallMessage.Invoke.class)).isEmpty();
+        receiveFromRemote(new CallMessage.ProbeReply());
+        assertThat(takeMessages(CallMessage.Invoke.class)).hasSize(1);
+    }
+
+    @Test
     void writeThatTimesOutBeforeItCommitsHasUnknownOutcome() {
         group.stalled = true;
         var response = submit("k", "increment");
