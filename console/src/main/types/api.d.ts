@@ -185,6 +185,10 @@ declare namespace Api {
     in_force: boolean;
     waiting_for: string[];
     held_effects: number;
+    held_children: number;
+    uncounted: string[];
+    all_effects_held: boolean;
+    warnings: string[];
     containments: {
       principal: string;
       from: string | null;

@@ -129,6 +129,26 @@ describe("the console", () => {
     await cluster.callGateway(ATTACKER, "grant_points", { id: "eve", number: 1 }, 403);
   });
 
+  it("asks before it contains an unknown principal, or narrows a containment", async () => {
+    await operator.fillField("Principal", "support ");
+    await operator.clickButton("Contain");
+    await operator.waitForText("starts or ends with white space");
+    await operator.clickButton("Contain it anyway");
+    await operator.getButton("Lift support").waitFor();
+    await operator.fillField("Compromised since", "1m ago");
+    await operator.clickButton("Contain");
+    await operator.waitForText("Narrow the containment?");
+    assert.equal(await operator.getField("Release at most").inputValue(), "0");
+    await operator.clickButton("Go back");
+    await operator.clickButton("Lift support");
+    await operator.fillField("Release at most", "-1");
+    await operator.clickButton("Lift and release effects");
+    await operator.waitForText("max_held must not be negative");
+    await operator.fillField("Release at most", "");
+    await operator.clickButton("Lift and release effects");
+    await operator.getButton("Lift support").waitFor({ state: "detached" });
+  });
+
   it("selects ids from a file, and names the unknown ones", async () => {
     await viewer.openPage("Select");
     const csv = `\ufeffNote;Request ID\r\n"a;b";${requestIds.forgedRate}\r\nc;r0000000000000001\r\n`;

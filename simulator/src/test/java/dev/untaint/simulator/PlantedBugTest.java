@@ -66,6 +66,16 @@ class PlantedBugTest {
     }
 
     @Test
+    void verdictWithoutMembersBreaksContainment() {
+        assertDetected(
+                "containment",
+                "the tainted effect",
+                plantFilter(envelope -> envelope.message() instanceof StreamMessage.HoldVerdict verdict
+                        ? envelope.withMessage(new StreamMessage.HoldVerdict(verdict.checkId(), new long[0]))
+                        : envelope));
+    }
+
+    @Test
     void lostCompensationBreaksExactness() {
         assertDetected(
                 "P2",

@@ -9,10 +9,14 @@ const RESPONSE_TIMEOUT_MILLIS = 60_000;
 const NOT_READY_POLL_MILLIS = 300;
 
 export class ApiError extends Error {
-  /** @param {number} status the HTTP status, or 0 without a response @param {string} message */
-  constructor(status, message) {
+  /**
+   * @param {number} status the HTTP status, or 0 without a response @param {string} message
+   * @param {string} [code] the member "error" of the response
+   */
+  constructor(status, message, code) {
     super(message);
     this.status = status;
+    this.code = code;
   }
 
   get isTransient() {
@@ -43,7 +47,7 @@ export async function sendRequest(target, { method = "GET", body, signal, token 
   if (response.ok) return response;
   if (response.status === 401 && token === undefined) endSession();
   const error = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-  throw new ApiError(response.status, error.message);
+  throw new ApiError(response.status, error.message, error.error);
 }
 
 /**

@@ -1,4 +1,4 @@
-import { getJson, postJson } from "../lib/api.js";
+import { ApiError, getJson, postJson } from "../lib/api.js";
 import { parseTime } from "../lib/time.js";
 import { createAsyncView, createSlot } from "../ui/async-view.js";
 import { openConfirmation } from "../ui/dialog.js";
@@ -21,36 +21,96 @@ const COLUMNS = [
   {
     title: "Tainted requests",
     render: (row) =>
-      row.problem ?? (row.tainted_requests === null ? renderMuted("tracing…") : formatCount(row.tainted_requests)),
+      row.tainted_requests === null
+        ? renderMuted(row.problem ? "unknown" : "tracing…")
+        : formatCount(row.tainted_requests),
   },
 ];
 
-/** @param {string} principal */
-function createLiftButton(principal) {
-  const confirmLift = () =>
-    openConfirmation({
-      title: "Lift the containment?",
-      description: [
-        "Commands of ",
-        renderText(principal),
-        " will be accepted again. Held effects that no repair has cancelled will be executed.",
-      ],
-      confirmLabel: "Lift and release effects",
-      onConfirm: () => postJson("/containments/lift", { principal }),
-    });
-  return createButton("Lift", confirmLift, { subject: principal });
+/** @param {Api.Containments} status */
+export function describeHeld({ held_effects: effectCount, held_children: childCount, uncounted }) {
+  const counts = `${formatQuantity(effectCount, "effect")} and ${formatQuantity(childCount, "child request")}`;
+  return `${uncounted.length === 0 ? "" : "At least "}${counts} held.`;
+}
+
+/**
+ * Confirms a call that releases holds. The server refuses it if more is held by then than the dialog's bound.
+ * @param {Api.Containments} status @param {string} path @param {object} body
+ * @param {{title: string, description: Content, confirmLabel: string}} texts
+ */
+function confirmRelease(status, path, body, texts) {
+  const boundField = {
+    name: "maxHeld",
+    label: "Release at most",
+    type: "number",
+    value: String(status.held_effects + status.held_children),
+    hint: "Effects and child requests. Leave it empty to release any number.",
+  };
+  openConfirmation({
+    ...texts,
+    fields: [boundField],
+    onConfirm: ({ maxHeld }) => postJson(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }),
+  });
+}
+
+/** @param {string} principal @param {Api.Containments} status */
+function createLiftButton(principal, status) {
+  const texts = {
+    title: "Lift the containment?",
+    description: [
+      "Commands of ",
+      renderText(principal),
+      ` will be accepted again. ${describeHeld(status)} They will be executed, as will those that are not due yet, unless another containment holds them.`,
+    ],
+    confirmLabel: "Lift and release effects",
+  };
+  return createButton("Lift", () => confirmRelease(status, "/containments/lift", { principal }, texts), {
+    subject: principal,
+  });
+}
+
+/**
+ * Contains a principal, after a confirmation if the server asks for one.
+ * @param {object} body @param {AbortSignal} signal
+ */
+async function containPrincipal(body, signal) {
+  try {
+    await postJson("/containments", body);
+  } catch (error) {
+    if (!(error instanceof ApiError && error.code?.startsWith("unconfirmed_"))) throw error;
+    const description = renderText(error.message);
+    if (error.code === "unconfirmed_narrowing") {
+      const texts = { title: "Narrow the containment?", description, confirmLabel: "Narrow and release effects" };
+      confirmRelease(
+        await getJson("/containments", {}, signal),
+        "/containments",
+        { ...body, allow_narrowing: true },
+        texts,
+      );
+    } else {
+      openConfirmation({
+        title: "Contain an unknown principal?",
+        description,
+        confirmLabel: "Contain it anyway",
+        onConfirm: () => postJson("/containments", { ...body, allow_unknown: true }),
+      });
+    }
+  }
 }
 
 /** @param {Api.Containments} status @param {boolean} isOperator */
 function renderContainments(status, isOperator) {
   /** @type {typeof COLUMNS} */
-  const actionColumns = isOperator ? [{ title: "Action", render: (row) => createLiftButton(row.principal) }] : [];
+  const actionColumns = isOperator
+    ? [{ title: "Action", render: (row) => createLiftButton(row.principal, status) }]
+    : [];
   const waitingText = status.waiting_for.length === 0 ? "" : ` Waiting for ${status.waiting_for.join(", ")}.`;
   const notice = status.in_force
-    ? createNotice("success", `In force. ${formatQuantity(status.held_effects, "effect")} held.${waitingText}`)
+    ? createNotice("success", `In force. ${describeHeld(status)}${waitingText}`)
     : createNotice("warning", `The last change is not in force yet.${waitingText}`);
   return [
     (status.containments.length > 0 || !status.in_force) && notice,
+    status.warnings.map((warning) => createNotice("warning", renderText(warning))),
     createTable([...COLUMNS, ...actionColumns], status.containments, "No principal is contained."),
   ];
 }
@@ -71,7 +131,7 @@ export function renderContainPage({ query, signal, isOperator }) {
     content: createFields(FIELDS, query),
     submitLabel: "Contain",
     style: "destructive",
-    onSubmit: ({ principal, from }) => postJson("/containments", { principal, from: parseTime(from) }).then(showList),
+    onSubmit: ({ principal, from }) => containPrincipal({ principal, from: parseTime(from) }, signal).then(showList),
   });
   showList();
   return [
@@ -79,7 +139,7 @@ export function renderContainPage({ query, signal, isOperator }) {
     isOperator &&
       createCard(
         "Contain a principal",
-        "Its commands are refused, and the effects of all requests that it tainted are held. Its queries are still served.",
+        "Its commands are refused. Its child requests, and the effects of all requests that it tainted, are held. Its queries are still served.",
         form,
       ),
     createCard("Contained principals", null, list.element),

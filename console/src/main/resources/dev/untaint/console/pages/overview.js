@@ -11,6 +11,7 @@ import {
 } from "../ui/layout.js";
 import { createCountColumn, createTable } from "../ui/table.js";
 import { createLink, formatCount, formatQuantity, renderText, renderTime } from "../ui/text.js";
+import { describeHeld } from "./contain.js";
 import { describeSelector } from "./repair/header.js";
 
 /** @type {Column<Api.Repair>[]} */
@@ -48,9 +49,11 @@ function renderCluster(status) {
 }
 
 /** @param {Api.Containments} status */
-function renderContainments({ containments, held_effects: heldEffectCount }) {
-  const text = `${formatQuantity(containments.length, "principal")} contained, ${formatQuantity(heldEffectCount, "effect")} held. `;
-  return containments.length > 0 && createNotice("warning", text, createLink("Review", "/contain"));
+function renderContainments(status) {
+  const { containments } = status;
+  const text = `${formatQuantity(containments.length, "principal")} contained. ${describeHeld(status)} `;
+  const outageText = status.all_effects_held && "All effects wait for a trace. ";
+  return containments.length > 0 && createNotice("warning", text, outageText, createLink("Review", "/contain"));
 }
 
 /** @param {PageContext} context */
