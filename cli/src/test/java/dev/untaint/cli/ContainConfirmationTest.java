@@ -3,6 +3,7 @@ package dev.untaint.cli;
 import static dev.untaint.cli.MarketplaceCluster.SETTLE;
 import static dev.untaint.cli.MarketplaceCluster.SET_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -23,10 +24,10 @@ class ContainConfirmationTest extends MarketplaceTestBase {
 
     @Test
     void refusesANameWithoutCommands() throws InterruptedException {
-        String name = "Andr" + Character.toString(0xE9) + " 100%+&";
+        String name = "Andre 100%+&";
         cluster.call(name, SET_RATE, "names", 9L);
 
-        assertThat(runContain(name.replace((char) 0xE9, (char) 0xFFFD), "").requireFailure())
+        assertThat(runContain(name.replace('e', (char) 0xFFFD), "").requireFailure())
                 .contains("locale");
         assertThat(runContain(name + " ", "").requireFailure()).contains("white space");
         assertThat(runContain(Character.toString(0xA0) + name, "").requireFailure())
@@ -37,6 +38,13 @@ class ContainConfirmationTest extends MarketplaceTestBase {
         runContain(name, "").requireSuccess();
         runContain("nobody", "--allow-unknown").requireSuccess();
         assertThat(listContainedPrincipals()).containsExactly(name, "nobody");
+    }
+
+    @Test
+    void clientRefusesAPrincipalThatItWouldGarble() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> cluster.call("Andr" + (char) 0xE9, SET_RATE, "names", 9L))
+                .withMessageContaining("ASCII");
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ public final class ServiceClient implements AutoCloseable {
     /** Calls a handler with {@code body} as it is. The first shard answers for a service that does not exist. */
     public CallResponse callWithJson(String principal, String service, String key, String handler, String body)
             throws InterruptedException {
+        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(principal)) {
+            // HttpClient would send another name, which no containment or selector of this one matches.
+            throw new IllegalArgumentException("this client can send only an ASCII principal, but got " + principal);
+        }
         ShardInfo owner = topology.findOwner(service, key);
         int shardId = (owner == null ? topology.getShards().getFirst() : owner).id();
         String path =
