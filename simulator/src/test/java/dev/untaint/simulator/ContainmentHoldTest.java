@@ -17,17 +17,20 @@ import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -248,6 +251,82 @@ class ContainmentHoldTest {
         }
         assertEffects(0, 1);
         liftAndVerify(1);
+    }
+
+    @Test
+    void failedEffectIsNotRetriedOnceItsRequestIsTainted() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        runAsForger(A, set(99));
+        containPrincipal(FORGER);
+        EffectSink sink = scenario.getSimulation().getSink();
+        sink.setFailureProbability(1);
+        scenario.runCommand(USER, B, EMIT, new Instruction.Sleep(2_000), GET_A);
+        scenario.runFor(1_000);
+        int attemptCount = sink.getDeliveries().size();
+        sink.setFailureProbability(0);
+
+        assertThat(attemptCount).isPositive();
+        assertEffects(attemptCount, 1);
+        liftAndVerify(attemptCount + 1);
+    }
+
+    @Test
+    void childrenWaitForTheLiftAndBlockNoOthers() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        int childCount = 600; // More than a window of deliveries.
+        runAsForger(
+                A, Collections.nCopies(childCount, createSend(2_000, add(1))).toArray(Instruction[]::new));
+        containPrincipal(FORGER);
+        scenario.runCommand(USER, A, createSend(3_000, add(1_000)));
+        scenario.runFor(4_000);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1_000));
+
+        restartAllNodes();
+        assertChildren(1_000, childCount);
+
+        liftAndVerify(0);
+        assertChildren(1_000 + childCount, 0);
+    }
+
+    @Test
+    void childIsHeldAlthoughItsSenderHasExpired() {
+        startScenario(SHORT_RETENTION_MILLIS);
+        scenario.runCommand(USER, B, set(0));
+        runAsForger(A, createSend(20_000, add(1)));
+        waitForExpiry();
+        containPrincipal(FORGER);
+        scenario.runFor(20_000);
+
+        assertChildren(0, 1);
+        liftAndVerify(0);
+    }
+
+    @Test
+    void repairDropsAHeldChildAndRunsTheDescendantsOfAnExcludedRequest() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.runCommand(USER, B, set(0));
+        long forgedId = runAsForger(A, createSend(2_000, add(100)));
+        long honestId = runAsForger(A, createSend(2_000, add(1), createSend(0, add(1), createSend(0, add(1), EMIT))));
+        containPrincipal(FORGER);
+        planRepair(forgedId, honestId);
+        assertChildren(0, 2);
+
+        applyPlan();
+
+        assertChildren(3, 0);
+        assertEffects(1, 0);
+        liftAndVerify(1);
+        assertChildren(3, 0);
+    }
+
+    private static Instruction createSend(long delayMillis, Instruction... instructions) {
+        return new Instruction.Send(Program.createCommand(B, instructions), delayMillis);
+    }
+
+    private void assertChildren(long expectedValue, int heldCount) {
+        scenario.runFor(10_000);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(expectedValue));
+        assertThat(getStatus().heldChildren()).isEqualTo(heldCount);
     }
 
     private void startScenario(long retentionMillis) {

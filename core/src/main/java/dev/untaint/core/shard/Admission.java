@@ -122,6 +122,10 @@ final class Admission {
         } else if (session.policy.refusesCall(call)) {
             context.count(Counter.REQUESTS_CONTAINED);
             session.calls.abort(call, Outcome.PRINCIPAL_CONTAINED, "an administrator has contained the principal");
+        } else if (call.childDueMillis != 0
+                && call.stepCount == 0
+                && session.policy.effectHolds.holdsChild(call.request)) {
+            session.calls.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
         } else if (call.requiredEpoch > epoch || (!call.query && session.repair.isHoldingCommands())) {
             session.holds.beginHold(call, nowMillis);
             parked.add(call);

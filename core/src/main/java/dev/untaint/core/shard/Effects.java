@@ -376,6 +376,7 @@ final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     }
 
     private void retryLater(PendingEffect entry) {
+        entry.clearedPolicyVersion = 0; // The request may join a containment's closure meanwhile.
         entry.dueMillis = context.getDueClockMillis() + getBackoffMillis(++entry.failureCount);
         enqueueIfOwned(entry);
     }

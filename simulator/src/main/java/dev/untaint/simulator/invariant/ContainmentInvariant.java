@@ -69,10 +69,21 @@ final class ContainmentInvariant implements Invariant {
                 .filter(delivery -> !delivery.isCompensation() && delivery.timestamp() < endTimestamp)
                 .forEach(delivery -> attemptTimestamps.putIfAbsent(delivery.effectId(), delivery.timestamp()));
         var taint = new Taint(run, periods, endTimestamp, new HashMap<>());
+        Map<Long, Long> sendTimestamps = new HashMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             long requestId = step.request().id();
+            Long sendTimestamp = sendTimestamps.remove(requestId);
+            if (sendTimestamp != null
+                    && durable.timestamp() < endTimestamp
+                    && hasPrincipal(periods, step.request())
+                    && startsDuring(last, sendTimestamp, step.timeMillis())
+                    && taint.isCertain(requestId, sendTimestamp, durable.timestamp())) {
+                report.accept("the child request " + step.request() + " started during " + periods);
+            }
             for (Op op : step.ops()) {
-                if (op instanceof Op.Emit emit
+                if (op instanceof Op.Send send) {
+                    sendTimestamps.put(send.childId(), durable.timestamp());
+                } else if (op instanceof Op.Emit emit
                         && attemptTimestamps.get(emit.effectId()) instanceof Long attemptTimestamp
                         && startsDuring(
                                 last, durable.timestamp(), Ids.getTimeMillis(emit.effectId()) + emit.delayMillis())
