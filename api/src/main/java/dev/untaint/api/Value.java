@@ -1,6 +1,5 @@
 package dev.untaint.api;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +11,9 @@ public sealed interface Value {
         return new Int64(value);
     }
 
-    /** Returns the UTF-8 bytes of {@code text} as a value. */
+    /** Returns the {@link Utf8 UTF-8} bytes of {@code text} as a value. */
     static Bytes of(String text) {
-        return new Bytes(text.getBytes(StandardCharsets.UTF_8));
+        return new Bytes(Utf8.encode(text));
     }
 
     /** A signed 64-bit integer. */
@@ -24,7 +23,7 @@ public sealed interface Value {
     record Bytes(byte[] value) implements Value {
         /** Decodes the bytes as UTF-8. */
         public String asString() {
-            return new String(value, StandardCharsets.UTF_8);
+            return Utf8.decode(value);
         }
 
         @Override

@@ -19,7 +19,7 @@ public final class ValueType<T> {
         this.javaType = javaType;
     }
 
-    /** Returns the type of objects stored as JSON. Values are compared as bytes, so avoid unordered collections. */
+    /** Returns the type of objects stored as JSON. Sets and maps are stored in sorted order. */
     public static <T> ValueType<T> json(Class<T> javaType) {
         return new ValueType<>(Encoding.JSON, javaType);
     }

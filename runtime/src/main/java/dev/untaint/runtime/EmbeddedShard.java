@@ -2,12 +2,14 @@ package dev.untaint.runtime;
 
 import dev.untaint.api.Application;
 import dev.untaint.api.HandlerRef;
+import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.UntaintException;
+import dev.untaint.api.Utf8;
 import dev.untaint.runtime.handler.ContextTickets;
-import dev.untaint.runtime.handler.JsonCodec;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
+import dev.untaint.runtime.json.JsonCodec;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
@@ -48,6 +50,10 @@ public final class EmbeddedShard implements AutoCloseable {
      * @throws UntaintException if the call fails
      */
     public <I, O> Result<O> call(Caller caller, HandlerRef<I, O> handler, String key, @Nullable I input) {
+        if (Utf8.findUnpairedSurrogate(key, 0) >= 0) {
+            // With a context, the key travels as UTF-8 before any shard checks it.
+            throw new InvalidRequestException("key has an unpaired surrogate");
+        }
         var request = new CallRequest(
                 handler.service(),
                 key,

@@ -22,7 +22,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
-import dev.untaint.runtime.handler.JsonCodec;
+import dev.untaint.runtime.json.JsonCodec;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;

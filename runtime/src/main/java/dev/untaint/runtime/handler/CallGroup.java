@@ -10,6 +10,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.CallOutput;
 import dev.untaint.core.shard.CallTarget;
 import dev.untaint.core.shard.StepResult;
+import dev.untaint.runtime.json.JsonCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,16 +19,25 @@ import org.jspecify.annotations.Nullable;
 /** Calls that leave together when a step ends. A sequential call is a group of one. Confined to its handler. */
 final class CallGroup implements ParallelCalls {
     private final HandlerThread thread;
+    private final CallMemory.Account memory;
     private List<CallTarget> targets = new ArrayList<>(1);
     private List<PendingCall<?>> pendingCalls = new ArrayList<>(1);
 
-    CallGroup(HandlerThread thread) {
+    CallGroup(HandlerThread thread, CallMemory.Account memory) {
+        this.memory = memory;
         this.thread = thread;
     }
 
-    static <O> O callOne(HandlerThread thread, HandlerRef<?, O> handler, String key, @Nullable Object input) {
-        StepResult call = new StepResult.Call(List.of(createTarget(handler, key, input)));
-        return decodeOutput(thread.suspend(call).getCallOutputs().getFirst(), handler);
+    static <O> O callOne(
+            HandlerThread thread,
+            CallMemory.Account memory,
+            HandlerRef<?, O> handler,
+            String key,
+            @Nullable Object input) {
+        StepResult call = new StepResult.Call(List.of(createTarget(memory, handler, key, input)));
+        CallOutput output = thread.suspend(call).getCallOutputs().getFirst();
+        memory.reserve(output.body().length);
+        return decodeOutput(output, handler);
     }
 
     @Override
@@ -56,21 +66,24 @@ final class CallGroup implements ParallelCalls {
         }
         targets = new ArrayList<>();
         pendingCalls = new ArrayList<>();
+        outputs.forEach(output -> memory.reserve(output.body().length));
         outputs.forEach(CallGroup::checkSuccess);
     }
 
     private <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
         thread.getStep();
         PendingCall<O> call = new PendingCall<>(handler);
-        targets.add(createTarget(handler, key, input));
+        targets.add(createTarget(memory, handler, key, input));
         pendingCalls.add(call);
         return call;
     }
 
-    private static CallTarget createTarget(HandlerRef<?, ?> handler, String key, @Nullable Object input) {
+    private static CallTarget createTarget(
+            CallMemory.Account memory, HandlerRef<?, ?> handler, String key, @Nullable Object input) {
         Objects.requireNonNull(key, "key must not be null");
-        return new CallTarget(
-                handler.service(), key, handler.name(), handler instanceof QueryRef, JsonCodec.encode(input));
+        byte[] json = JsonCodec.encode(input);
+        memory.reserve(json.length);
+        return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, json);
     }
 
     private static void checkSuccess(CallOutput output) {

@@ -3,6 +3,7 @@ package dev.untaint.runtime.handler;
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.Service;
 import dev.untaint.core.record.Ids;
+import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -18,6 +18,7 @@ import dev.untaint.core.shard.Invocation;
 import dev.untaint.core.shard.StepContext;
 import dev.untaint.core.shard.StepException;
 import dev.untaint.core.shard.StepResult;
+import dev.untaint.runtime.json.StoredJson;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
@@ -32,13 +33,22 @@ import org.jspecify.annotations.Nullable;
  * refuses their writes.
  */
 final class HandlerContext implements CommandContext {
+    private static final int FIELD_OVERHEAD_BYTES = 48;
+
     private final Service service;
     private final Invocation invocation;
     private final HandlerThread thread;
     private final ContextTickets tickets;
+    private final CallMemory.Account memory;
     private @Nullable RandomGenerator random;
 
-    HandlerContext(Service service, Invocation invocation, HandlerThread thread, ContextTickets tickets) {
+    HandlerContext(
+            Service service,
+            Invocation invocation,
+            HandlerThread thread,
+            ContextTickets tickets,
+            CallMemory.Account memory) {
+        this.memory = memory;
         this.tickets = tickets;
         this.service = service;
         this.invocation = invocation;
@@ -76,12 +86,17 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> @Nullable T get(Field<T> field) {
-        return ValueCodec.decode(field.type(), evaluateOp(step -> step.get(field.name())), field.name());
+        // The read is recorded first, so a call that fails on its size has observed the value.
+        Value value = evaluateOp(step -> step.get(field.name()));
+        reserveMemory(value, 0);
+        return ValueCodec.decode(field.type(), value, field.name());
     }
 
     @Override
     public FieldValues getAll() {
-        return new FieldSnapshot(evaluateOp(StepContext::getAll));
+        FieldSnapshot snapshot = new FieldSnapshot(evaluateOp(StepContext::getAll));
+        snapshot.values().forEach((name, value) -> reserveMemory(value, FIELD_OVERHEAD_BYTES + name.length()));
+        return snapshot;
     }
 
     @Override
@@ -91,7 +106,7 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> void set(Field<T> field, T value) {
-        runOp(step -> step.put(field.name(), ValueCodec.encode(field.type(), value)));
+        runOp(step -> step.put(field.name(), ValueCodec.encodeVerified(field.type(), value)));
     }
 
     @Override
@@ -106,13 +121,13 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
-        runOp(step ->
-                step.apply(field.name(), operation.name(), ValueCodec.encode(operation.argumentType(), argument)));
+        runOp(step -> step.apply(
+                field.name(), operation.name(), ValueCodec.encodeVerified(operation.argumentType(), argument)));
     }
 
     @Override
     public <I> String send(CommandRef<I, ?> handler, String key, I input, Duration delay) {
-        byte[] json = JsonCodec.encode(input);
+        byte[] json = StoredJson.encodeVerified(input, handler.inputType());
         return Ids.formatRequestId(
                 evaluateOutput(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
     }
@@ -123,23 +138,23 @@ final class HandlerContext implements CommandContext {
             throw new HandlerFailedException(
                     "service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
         }
-        byte[] json = JsonCodec.encode(payload);
+        byte[] json = StoredJson.encodeVerified(payload, type.payloadType());
         return Ids.formatEffectId(evaluateOutput(step -> step.emit(type.name(), json, toMillis(delay))));
     }
 
     @Override
     public <I, O> O call(QueryRef<I, O> handler, String key, I input) {
-        return CallGroup.callOne(thread, handler, key, input);
+        return CallGroup.callOne(thread, memory, handler, key, input);
     }
 
     @Override
     public <O> O call(QueryRef<Void, O> handler, String key) {
-        return CallGroup.callOne(thread, handler, key, null);
+        return CallGroup.callOne(thread, memory, handler, key, null);
     }
 
     @Override
     public <I, O> O call(CommandRef<I, O> handler, String key, I input) {
-        return CallGroup.callOne(thread, handler, key, input);
+        return CallGroup.callOne(thread, memory, handler, key, input);
     }
 
     @Override
@@ -150,12 +165,16 @@ final class HandlerContext implements CommandContext {
     @Override
     public ParallelCalls parallel() {
         thread.getStep();
-        return new CallGroup(thread);
+        return new CallGroup(thread, memory);
     }
 
     @Override
     public void sleep(Duration duration) {
         thread.suspend(new StepResult.Sleep(toMillis(duration)));
+    }
+
+    private void reserveMemory(Value value, long overheadBytes) {
+        memory.reserve(overheadBytes + (value instanceof Value.Bytes(byte[] bytes) ? bytes.length : Long.BYTES));
     }
 
     private Invocation getInvocation() {

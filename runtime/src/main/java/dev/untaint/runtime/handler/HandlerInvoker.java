@@ -5,9 +5,14 @@ import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.Invocation;
 import dev.untaint.core.shard.StepResult;
+import dev.untaint.runtime.json.InputJson;
+import dev.untaint.runtime.json.JsonCodec;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -18,10 +23,24 @@ final class HandlerInvoker {
     private static final StepResult ABORTED = createFailure(ErrorCode.UNAVAILABLE, "the call was aborted");
 
     private final FailureLog failures = new FailureLog();
+    private final CallMemory callMemory;
 
-    StepResult invoke(HandlerDefinition<?, ?> definition, Invocation invocation, CommandContext context) {
-        try {
-            return new StepResult.Return(JsonCodec.encode(runHandler(definition, invocation.input(), context)));
+    HandlerInvoker(CallMemory callMemory) {
+        this.callMemory = callMemory;
+    }
+
+    StepResult invoke(
+            HandlerDefinition<?, ?> definition,
+            Invocation invocation,
+            Function<CallMemory.Account, CommandContext> createContext) {
+        RequestInfo request = invocation.request();
+        boolean hasClient = request.parentId() == Ids.NONE && request.rerun() == null;
+        boolean isClientCall = hasClient && invocation.callPath().isEmpty();
+        // No client would repeat a child or a resubmitted request, so the load of other calls must not fail it.
+        try (CallMemory.Account memory = callMemory.openAccount(hasClient)) {
+            Object output =
+                    runHandler(definition, invocation.input(), isClientCall, memory, createContext.apply(memory));
+            return new StepResult.Return(isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encode(output));
         } catch (UntaintException e) {
             return createFailure(e.code(), String.valueOf(e.getMessage()));
         } catch (CallAbortedError e) {
@@ -39,8 +58,12 @@ final class HandlerInvoker {
     }
 
     private static <I, O> @Nullable O runHandler(
-            HandlerDefinition<I, O> definition, byte[] json, CommandContext context) {
-        I input = decodeInput(json, definition.ref().inputType());
+            HandlerDefinition<I, O> definition,
+            byte[] json,
+            boolean isClientCall,
+            CallMemory.Account memory,
+            CommandContext context) {
+        I input = decodeInput(json, definition.ref().inputType(), isClientCall, memory);
         return switch (definition) {
             case HandlerDefinition.Query<I, O> query -> query.handler().handle(context, input);
             case HandlerDefinition.Command<I, O> command -> command.handler().handle(context, input);
@@ -49,9 +72,10 @@ final class HandlerInvoker {
 
     /** Returns null only for {@code Void}. */
     @SuppressWarnings("NullAway")
-    private static <I> I decodeInput(byte[] json, Class<I> type) {
+    private static <I> I decodeInput(byte[] json, Class<I> type, boolean isClientCall, CallMemory.Account memory) {
+        memory.reserve(json.length);
         try {
-            I input = JsonCodec.decode(json, type);
+            I input = isClientCall ? InputJson.decode(json, type, memory::reserve) : JsonCodec.decode(json, type);
             if (input == null && type != Void.class) {
                 throw new InvalidRequestException("invalid input: it must not be null");
             }

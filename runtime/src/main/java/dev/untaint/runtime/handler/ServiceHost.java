@@ -10,6 +10,8 @@ import dev.untaint.core.shard.Execution;
 import dev.untaint.core.shard.HandlerInfo;
 import dev.untaint.core.shard.Invocation;
 import dev.untaint.core.shard.ServiceCode;
+import dev.untaint.runtime.json.InputJson;
+import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,8 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
-    private final HandlerInvoker invoker = new HandlerInvoker();
+    private final HandlerInvoker invoker =
+            new HandlerInvoker(new CallMemory(Runtime.getRuntime().maxMemory() / 3));
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
 
     /** With {@code development}, clients may also call the handlers that are public only in development. */
@@ -46,6 +49,9 @@ public final class ServiceHost implements ServiceCode {
             JsonCodec.prepare(definition.ref().inputType());
             boolean exposed = definition.options().contains(HandlerOption.PUBLIC)
                     || (development && definition.options().contains(HandlerOption.PUBLIC_IN_DEVELOPMENT));
+            if (exposed) {
+                InputJson.prepare(definition.ref().inputType());
+            }
             boolean resubmittable = definition.options().contains(HandlerOption.RESUBMITTABLE);
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
@@ -65,7 +71,9 @@ public final class ServiceHost implements ServiceCode {
                 scheduler,
                 loop,
                 thread -> invoker.invoke(
-                        definition, invocation, new HandlerContext(service, invocation, thread, tickets)));
+                        definition,
+                        invocation,
+                        memory -> new HandlerContext(service, invocation, thread, tickets, memory)));
     }
 
     @Override

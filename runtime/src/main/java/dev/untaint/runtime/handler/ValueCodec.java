@@ -5,7 +5,9 @@ import dev.untaint.api.Value.Bytes;
 import dev.untaint.api.Value.Int64;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
-import java.nio.charset.StandardCharsets;
+import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.runtime.json.StoredJson;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -14,13 +16,20 @@ import tools.jackson.core.JacksonException;
 final class ValueCodec {
     private ValueCodec() {}
 
+    /** Throws {@link HandlerFailedException} for an object that would not read back. */
+    static <T> Value encodeVerified(ValueType<T> type, T object) {
+        return type.encoding() == ValueType.Encoding.JSON && object != null
+                ? new Value.Bytes(StoredJson.encodeVerified(object, type.javaType()))
+                : encode(type, object);
+    }
+
     static <T> Value encode(ValueType<T> type, T object) {
         Objects.requireNonNull(object, "value must not be null");
         return switch (type.encoding()) {
             case INT64 -> new Value.Int((Long) object);
-            case STRING -> new Value.Bytes(((String) object).getBytes(StandardCharsets.UTF_8));
+            case STRING -> new Value.Bytes(encodeString((String) object));
             case BYTES -> new Value.Bytes(((byte[]) object).clone());
-            case JSON -> new Value.Bytes(JsonCodec.encode(object));
+            case JSON -> new Value.Bytes(StoredJson.encode(object, type.javaType()));
             case UNTYPED ->
                 object instanceof Int64(long number)
                         ? new Value.Int(number)
@@ -50,7 +59,7 @@ final class ValueCodec {
         try {
             return switch (type.encoding()) {
                 case INT64 -> throw createMismatch(name, type, "it holds a byte string");
-                case STRING -> new String(bytes, StandardCharsets.UTF_8);
+                case STRING -> decodeString(bytes, name);
                 case BYTES -> bytes.clone();
                 case JSON -> JsonCodec.decode(bytes, type.javaType());
                 case UNTYPED -> new Bytes(bytes.clone());
@@ -58,6 +67,18 @@ final class ValueCodec {
         } catch (JacksonException e) {
             throw createMismatch(name, type, e.getOriginalMessage());
         }
+    }
+
+    private static byte[] encodeString(String text) {
+        return dev.untaint.api.Value.of(text).value();
+    }
+
+    private static String decodeString(byte[] bytes, String name) {
+        String text = new Bytes(bytes).asString();
+        if (text.indexOf('\uFFFD') >= 0 && !Arrays.equals(encodeString(text), bytes)) {
+            throw createMismatch(name, ValueType.STRING, "it is not valid UTF-8");
+        }
+        return text;
     }
 
     private static HandlerFailedException createMismatch(String name, ValueType<?> type, String reason) {

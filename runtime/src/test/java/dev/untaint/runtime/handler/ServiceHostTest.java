@@ -29,6 +29,7 @@ import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,6 +103,38 @@ class ServiceHostTest {
         assertThat(fields).containsEntry("total", new Value.Int(5));
         assertThat(runStep(execution, false, CallOutput.createFailure(Outcome.UNAVAILABLE, "timeout")))
                 .isEqualTo(new StepResult.Fail(Outcome.UNAVAILABLE, "timeout"));
+    }
+
+    @Test
+    void requiresPrimitiveMembersOnlyOfAClient() {
+        ServiceHost host =
+                createHost(Service.named("shop").command(RUN, (_, sale) -> sale).build());
+        byte[] olderInput = "{}".getBytes(StandardCharsets.UTF_8);
+        Invocation child = new Invocation(new RequestInfo(2, 1, "", TraceId.NONE), "", "key", "run", olderInput, 1);
+        Invocation callee = new Invocation(new RequestInfo(1, 0, "", TraceId.NONE), "0", "key", "run", olderInput, 1);
+
+        assertThat(runFailing("{\"cnets\":5}", (_, sale) -> sale))
+                .isEqualTo(new StepResult.Fail(
+                        Outcome.INVALID_REQUEST, "invalid JSON input: the member 'cents' is missing"));
+        assertThat(getOutput(runStep(host.createExecution(child), false))).isEqualTo("{\"cents\":0}");
+        assertThat(getOutput(runStep(host.createExecution(callee), false))).isEqualTo("{\"cents\":0}");
+    }
+
+    @Test
+    void failsACallThatReadsTooMuch() {
+        fields.put("large", new Value.Bytes(new byte[1 << 20]));
+        List<Consumer<CommandContext>> reads =
+                List.of(context -> context.get(Field.bytes("large")), CommandContext::getAll);
+
+        for (Consumer<CommandContext> read : reads) {
+            StepResult.Fail failure = runFailing(SALE_JSON, (context, _) -> {
+                Collections.nCopies(3_000, context).forEach(read);
+                return null;
+            });
+
+            assertThat(failure.outcome()).isEqualTo(Outcome.INVALID_REQUEST);
+            assertThat(failure.message()).contains("max_call_bytes");
+        }
     }
 
     @Test

@@ -1,4 +1,4 @@
-package dev.untaint.runtime.handler;
+package dev.untaint.runtime.json;
 
 import dev.untaint.core.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;

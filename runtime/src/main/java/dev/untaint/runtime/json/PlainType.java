@@ -1,4 +1,4 @@
-package dev.untaint.runtime.handler;
+package dev.untaint.runtime.json;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;

@@ -1,4 +1,4 @@
-package dev.untaint.runtime.handler;
+package dev.untaint.runtime.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

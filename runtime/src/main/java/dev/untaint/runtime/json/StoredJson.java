@@ -1,0 +1,104 @@
+package dev.untaint.runtime.json;
+
+import dev.untaint.api.HandlerFailedException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.jdk.StaticListSerializerBase;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
+
+/**
+ * Writes what is stored: fields, operations' arguments, children's inputs and effects' payloads. Equal values get the
+ * same bytes in every JVM, because the tracer compares bytes. Thread-safe.
+ */
+public final class StoredJson {
+    private static final JsonMapper MAPPER = JsonCodec.MAPPER
+            .rebuild()
+            .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+            .addModule(new SimpleModule().setSerializerModifier(new Modifier()))
+            .build();
+
+    private static final ObjectReader EXACT_TREE_READER = MAPPER.reader()
+            .withFeatures(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS, JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+    private static final ObjectWriter WRITER = MAPPER.writer();
+
+    private StoredJson() {}
+
+    public static byte[] encode(@Nullable Object value, Class<?> type) {
+        return JsonCodec.encode(
+                value instanceof Set<?> set && SortingSerializer.hasInsertionOrder(type) ? set.toArray() : value,
+                WRITER);
+    }
+
+    /** Like {@link #encode}, but throws {@link HandlerFailedException} unless the JSON reads back as {@code value}. */
+    public static byte[] encodeVerified(@Nullable Object value, Class<?> type) {
+        byte[] json = encode(value, type);
+        if (value == null || JsonCodec.isPlain(type)) {
+            return json;
+        }
+        try {
+            Object copy = JsonCodec.decode(json, type);
+            // A class need not define equals.
+            if (Objects.deepEquals(value, copy) || isEquivalent(json, encode(copy, type))) {
+                return json;
+            }
+        } catch (JacksonException e) {
+            throw createFailure(type, e.getOriginalMessage());
+        }
+        throw createFailure(type, "the mapping drops or changes a part of it");
+    }
+
+    private static boolean isEquivalent(byte[] json, byte[] otherJson) {
+        return Arrays.equals(json, otherJson)
+                || EXACT_TREE_READER
+                        .readTree(JsonCodec.decodeText(json))
+                        .equals(EXACT_TREE_READER.readTree(JsonCodec.decodeText(otherJson)));
+    }
+
+    private static HandlerFailedException createFailure(Class<?> type, String reason) {
+        return new HandlerFailedException("the value would not read back as " + type.getSimpleName() + ": " + reason);
+    }
+
+    private static final class Modifier extends ValueSerializerModifier {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public ValueSerializer<?> modifyCollectionSerializer(
+                SerializationConfig config,
+                CollectionType type,
+                BeanDescription.Supplier bean,
+                ValueSerializer<?> serializer) {
+            return type.isTypeOrSubTypeOf(Set.class) ? addSorting(serializer) : serializer;
+        }
+
+        @Override
+        public ValueSerializer<?> modifyMapSerializer(
+                SerializationConfig config,
+                MapType type,
+                BeanDescription.Supplier bean,
+                ValueSerializer<?> serializer) {
+            return addSorting(serializer);
+        }
+
+        /** A service's own serializer need not write an array or an object. */
+        private static ValueSerializer<?> addSorting(ValueSerializer<?> serializer) {
+            boolean isStandard =
+                    serializer instanceof StdContainerSerializer || serializer instanceof StaticListSerializerBase;
+            return isStandard ? new SortingSerializer(serializer) : serializer;
+        }
+    }
+}

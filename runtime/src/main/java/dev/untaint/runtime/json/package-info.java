@@ -1,0 +1,5 @@
+/** The JSON of inputs, outputs, payloads and fields. */
+@NullMarked
+package dev.untaint.runtime.json;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,163 @@
+package dev.untaint.runtime.handler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.UntaintException;
+import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ValueCodecTest {
+    record Name(@JsonValue String text) {
+        @JsonCreator
+        Name {}
+    }
+
+    record Item(Set<Integer> sizes) {}
+
+    record Tables(
+            Set<String> tags,
+            Set<Item> items,
+            Map<Name, String> byName,
+            Map<String, String> byText,
+
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+            @JsonSubTypes(@JsonSubTypes.Type(value = LinkedHashSet.class, name = "set"))
+            Object typed) {}
+
+    record Texts(Map<String, String> entries, Set<String> elements) {}
+
+    record Ranking(SequencedSet<String> names) {}
+
+    record Account(String owner, long addedLater) {}
+
+    record ByItem(Map<Item, String> entries) {}
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void writesEqualCollectionsAsTheSameBytes() {
+        for (int round = 0; round < 20; round++) {
+            Tables tables = new Tables(
+                    shuffle("a", "b,\"", "c"),
+                    shuffle(new Item(shuffle(9, 10, -1)), new Item(Set.of())),
+                    new LinkedHashMap<>(),
+                    new LinkedHashMap<>(),
+                    shuffle("x", "y"));
+            shuffle("x", "y", "z").forEach(name -> tables.byName.put(new Name(name), name));
+            shuffle("x", "y").forEach(name -> tables.byText.put(name, name));
+
+            assertThat(ValueCodec.decode(
+                            ValueType.STRING, ValueCodec.encodeVerified(ValueType.json(Tables.class), tables), "f"))
+                    .isEqualTo("""
+                            {"tags":["a","b,\\"","c"],"items":[{"sizes":[-1,9,10]},{"sizes":[]}],\
+                            "byName":{"x":"x","y":"y","z":"z"},"byText":{"x":"x","y":"y"},"typed":["set",["x","y"]]}""");
+        }
+    }
+
+    @Test
+    void keepsADeclaredInsertionOrder() {
+        LinkedHashSet<String> names = new LinkedHashSet<>(List.of("c", "a", "b"));
+
+        assertThat(readBack(ValueType.json(Ranking.class), new Ranking(names)).names)
+                .containsExactly("c", "a", "b");
+        assertThat(readBack(ValueType.json(LinkedHashSet.class), names).toArray())
+                .containsExactly("c", "a", "b");
+    }
+
+    @Test
+    void readsBackEveryString() {
+        String characters = "a?\\uD8\"\u0000\u00e9\ud7ff\ud800\udbff\udc00\ufffd\ufeff";
+        for (int round = 0; round < 2_000; round++) {
+            StringBuilder builder = new StringBuilder();
+            random.ints(round % 100 == 0 ? 20_000 : round % 7, 0, characters.length())
+                    .forEach(index -> builder.append(characters.charAt(index)));
+            String text = builder.toString();
+            Texts texts = new Texts(Map.of(text, text), Set.of(text, "other"));
+
+            assertThat(readBack(ValueType.STRING, text)).isEqualTo(text);
+            assertThat(readBack(ValueType.json(String.class), text)).isEqualTo(text);
+            assertThat(readBack(ValueType.json(Texts.class), texts)).isEqualTo(texts);
+        }
+    }
+
+    @Test
+    void readsBackLongKeysLongNumbersAndTimeZones() {
+        assertReadsBack(Texts.class, new Texts(Map.of("k".repeat(50_001), "v"), Set.of()));
+        assertReadsBack(BigInteger.class, BigInteger.TEN.pow(5_000));
+        assertReadsBack(BigDecimal.class, new BigDecimal("0." + "10".repeat(1_000)));
+        assertReadsBack(Double.class, Double.NaN);
+        assertReadsBack(OffsetDateTime.class, OffsetDateTime.parse("2027-01-01T00:00+02:00"));
+        assertReadsBack(ZonedDateTime.class, ZonedDateTime.parse("2027-01-01T00:00+01:00[Europe/Paris]"));
+    }
+
+    @Test
+    void refusesAValueThatWouldNotReadBack() {
+        Object nested = "leaf";
+        for (int depth = 0; depth < 500; depth++) {
+            nested = List.of(nested);
+        }
+        assertReadsBack(Object.class, nested);
+
+        assertRefused(Object.class, List.of(nested), "nesting depth");
+        assertRefused(Object.class, Collections.nCopies(3_000, "x".repeat(1 << 20)), "max_json_bytes");
+        assertRefused(Object.class, new BigDecimal("0.12345678901234567890123"), "would not read back");
+        assertRefused(ByItem.class, new ByItem(Map.of(new Item(Set.of()), "v")), "would not read back");
+    }
+
+    @Test
+    void readsAValueThatAnotherVersionOfItsTypeStored() {
+        Value stored = new Value.Bytes("{\"owner\":\"a\",\"removed\":1}".getBytes(StandardCharsets.UTF_8));
+
+        assertThat(ValueCodec.decode(ValueType.json(Account.class), stored, "f"))
+                .isEqualTo(new Account("a", 0));
+    }
+
+    @Test
+    void refusesToReadOtherBytesAsAString() {
+        assertThatThrownBy(() -> ValueCodec.decode(ValueType.STRING, new Value.Bytes(new byte[] {-1}), "f"))
+                .isInstanceOf(HandlerFailedException.class);
+    }
+
+    private static <T> void assertRefused(Class<T> type, T value, String expectedMessage) {
+        assertThatThrownBy(() -> ValueCodec.encodeVerified(ValueType.json(type), value))
+                .isInstanceOf(UntaintException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static <T> void assertReadsBack(Class<T> type, T value) {
+        assertThat(readBack(ValueType.json(type), value)).isEqualTo(value);
+    }
+
+    private static <T> T readBack(ValueType<T> type, T value) {
+        return ValueCodec.decode(type, ValueCodec.encodeVerified(type, value), "f");
+    }
+
+    @SafeVarargs
+    @SuppressWarnings("varargs")
+    private <T> Set<T> shuffle(T... elements) {
+        List<T> list = new ArrayList<>(List.of(elements));
+        Collections.shuffle(list, random);
+        return new LinkedHashSet<>(list);
+    }
+}
