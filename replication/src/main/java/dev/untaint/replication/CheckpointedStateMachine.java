@@ -13,6 +13,12 @@ public interface CheckpointedStateMachine extends ReplicatedStateMachine, AutoCl
     /** Returns whether this replica could serve at once if it were elected. */
     boolean isReadyToLead();
 
+    /**
+     * Returns the last time at which a client relied on this history, or 0. A replica never gives up its history for
+     * one that was last used earlier. Any thread may call this one.
+     */
+    long getLastUseMillis();
+
     /** The last call. It follows {@link #onLeadershipLost} on a leader. The working directory is then deleted. */
     @Override
     void close();

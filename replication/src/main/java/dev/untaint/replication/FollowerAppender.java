@@ -1,6 +1,7 @@
 package dev.untaint.replication;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +38,10 @@ final class FollowerAppender extends LogAppenderBase {
     private static final int MAX_REQUEST_BYTES = 2 << 20;
 
     private final PeerNetwork network;
+    private final LineageGuard lineage;
+    /** The last entry before this term. */
+    private final TermIndex inheritedEntry;
+
     private final Consumer<Throwable> failureListener;
     private final StateMachineDriver driver;
     private final long term;
@@ -52,12 +57,22 @@ final class FollowerAppender extends LogAppenderBase {
             LeaderState state,
             FollowerInfo follower,
             PeerNetwork network,
+            LineageGuard lineage,
             Consumer<Throwable> failureListener) {
         super(division, state, follower);
         this.network = network;
         this.failureListener = failureListener;
         driver = (StateMachineDriver) division.getStateMachine();
         term = division.getInfo().getCurrentTerm();
+        this.lineage = lineage;
+        inheritedEntry = Objects.requireNonNullElse(getPrevious(follower.getNextIndex()), TermIndex.INITIAL_VALUE);
+        try {
+            // Ratis creates the appenders before it appends the first entry of the term.
+            lineage.getFile().startTerm(term, inheritedEntry);
+        } catch (IOException e) {
+            failureListener.accept(e);
+            throw new UncheckedIOException(e);
+        }
         sender = driver.getOrCreateProposer(term).addSender();
     }
 
@@ -66,6 +81,8 @@ final class FollowerAppender extends LogAppenderBase {
         while (isRunning()) {
             try (PeerConnection opened = network.connect(RatisTransport.toReplica(getFollowerId()))) {
                 connection = opened;
+                lineage.createStatus(() -> new PeerStatus(term, inheritedEntry, PeerStatus.Health.CAUGHT_UP))
+                        .sendRequest(opened, PeerConnection.RequestType.FOLLOW_LEADER);
                 replicateLog(opened);
             } catch (IOException | RuntimeException e) {
                 LOG.debug("{}: replication failed", this, e);

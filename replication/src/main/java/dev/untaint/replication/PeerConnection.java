@@ -27,6 +27,8 @@ final class PeerConnection implements Closeable {
         APPEND_ENTRIES,
         REQUEST_VOTE,
         GET_STATUS,
+        FOLLOW_LEADER,
+        ACCEPT_LOSS,
         OFFER_CHECKPOINT,
         FETCH_CHECKPOINT,
         CHECK_READINESS,

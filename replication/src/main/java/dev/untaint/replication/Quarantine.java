@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * data, both keep their files until an operator removes them.
  */
 final class Quarantine {
+    static final String DIRECTORY_NAME = "quarantine";
+
     private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
     private static final String TORN_SUFFIX = ".torn";
     private static final long QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,7 +32,7 @@ final class Quarantine {
 
     Quarantine(ReplicaOptions options) {
         this.options = options;
-        directory = options.directory().resolve("quarantine");
+        directory = options.directory().resolve(DIRECTORY_NAME);
     }
 
     /**

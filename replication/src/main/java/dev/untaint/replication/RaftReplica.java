@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.log.ReplicatedLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -35,6 +36,17 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
 
     /** Replaces the state machine, which has failed with {@code cause}, with one that is restored from the files. */
     void restartStateMachine(Throwable cause);
+
+    /** Returns why the three replicas may have lost a committed entry, and so elect no leader; else an empty string. */
+    String getLossEvidence();
+
+    /**
+     * Resumes the group from its most complete replica, and makes {@code acceptance} the {@link #getLossAcceptance} of
+     * the replicas. Those that hold another history set it aside. Blocks for a few seconds at most.
+     *
+     * @throws IOException if a replica that is needed does not answer; the call may be repeated
+     */
+    void acceptLoss(LossAcceptance acceptance) throws IOException;
 
     ReplicaMetrics getMetrics();
 

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -48,6 +49,9 @@ final class RatisSession implements Closeable {
     /** Held from the arrival of an append request until its entries are fsynced, even if its connection is gone. */
     private final Semaphore appendPermit = new Semaphore(1);
 
+    /** The commit index of each replica that {@link #recordProgress} last saw. */
+    private final long[] commitIndexes = {-1, -1, -1};
+
     /** Takes ownership of {@code machine}. Touches no file before {@link #start}. */
     RatisSession(ReplicaContext context, CheckpointedStateMachine machine) throws IOException {
         this.context = context;
@@ -68,8 +72,7 @@ final class RatisSession implements Closeable {
                     .setStateMachine(driver)
                     .setProperties(RatisSettings.createProperties(
                             options, context.logFiles().getStorageDirectory()))
-                    .setParameters(new RatisTransport(options, context.network(), context.guard(), this::recordFailure)
-                            .toParameters())
+                    .setParameters(new RatisTransport(context, this::recordFailure).toParameters())
                     .build();
             division = server.getDivision(group.getGroupId());
         } catch (IOException | RuntimeException e) {
@@ -133,6 +136,28 @@ final class RatisSession implements Closeable {
                 getInfo().getCurrentTerm(),
                 lastEntry,
                 isCaughtUp() ? PeerStatus.Health.CAUGHT_UP : PeerStatus.Health.RECOVERING);
+    }
+
+    /** Raises the bounds in the lineage by what Ratis has learned since the last call. Only the supervisor calls it. */
+    void recordProgress() throws IOException {
+        TermIndex committed = driver.getAppliedEntry();
+        long[] raisedIndexes = {-1, -1, -1};
+        for (CommitInfoProto commit : division.getCommitInfos()) {
+            int replica = RatisTransport.toReplica(
+                    RaftPeerId.valueOf(commit.getServer().getId()));
+            // Ratis never lowers these, so an unchanged one may predate an accepted loss.
+            if (commit.getCommitIndex() > commitIndexes[replica]) {
+                commitIndexes[replica] = commit.getCommitIndex();
+                raisedIndexes[replica] = commit.getCommitIndex();
+            }
+        }
+        long useMillis = getLeaderReplica() < 0 ? 0 : driver.getLastUseMillis();
+        context.lineage()
+                .getFile()
+                .update(lineage -> lineage.withProgress(
+                        LogLineage.Progress.of(
+                                lineage.progress().acceptance(), committed, replica -> raisedIndexes[replica]),
+                        useMillis));
     }
 
     void checkHealth() throws IOException {

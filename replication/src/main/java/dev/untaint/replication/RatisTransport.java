@@ -39,6 +39,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final ReplicaOptions options;
     private final PeerNetwork network;
     private final RejoinGuard guard;
+    private final LineageGuard lineage;
     private final Consumer<Throwable> failureListener;
 
     /** Ratis instantiates this class by name. */
@@ -54,11 +55,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(
-            ReplicaOptions options, PeerNetwork network, RejoinGuard guard, Consumer<Throwable> failureListener) {
-        this.options = options;
-        this.network = network;
-        this.guard = guard;
+    RatisTransport(ReplicaContext context, Consumer<Throwable> failureListener) {
+        options = context.options();
+        network = context.network();
+        guard = context.guard();
+        lineage = context.lineage();
         this.failureListener = failureListener;
     }
 
@@ -88,7 +89,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-        return new FollowerAppender(division, state, follower, network, failureListener);
+        return new FollowerAppender(division, state, follower, network, lineage, failureListener);
     }
 
     @Override

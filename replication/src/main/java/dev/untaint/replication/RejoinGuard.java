@@ -2,10 +2,10 @@ package dev.untaint.replication;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -22,24 +22,26 @@ import org.jspecify.annotations.Nullable;
  *       it, itself included.
  * </ul>
  *
- * <p>This holds while one replica at a time has lost data. Nothing is stored: each start of the process begins anew.
- * The supervisor thread updates the guard, and any thread reads it.
+ * <p>This holds while one replica at a time has lost data, which the {@link LineageGuard} checks first. The bounds are
+ * not stored. The supervisor thread updates the guard, and any thread reads it.
  */
 final class RejoinGuard {
     private final ReplicaOptions options;
     private final PeerNetwork network;
+    private final LineageGuard lineage;
     private final Map<Integer, PeerStatus> statuses = new HashMap<>();
     private long minTerm;
     private volatile @Nullable TermIndex voteFloor;
     private volatile String queryFailure = "";
 
-    RejoinGuard(ReplicaOptions options, PeerNetwork network) {
+    RejoinGuard(ReplicaOptions options, PeerNetwork network, LineageGuard lineage) {
+        this.lineage = lineage;
         this.options = options;
         this.network = network;
     }
 
     /** Queries both peers, updates the bounds, and returns the statuses that this call received. */
-    List<PeerStatus> queryPeers() {
+    List<PeerStatus> queryPeers(PeerStatus own) throws IOException {
         List<PeerStatus> received = new ArrayList<>();
         StringBuilder failures = new StringBuilder();
         for (int replica = 0; replica < ReplicaOptions.REPLICA_COUNT; replica++) {
@@ -47,7 +49,7 @@ final class RejoinGuard {
                 continue;
             }
             try {
-                PeerStatus status = queryPeer(replica);
+                PeerStatus status = PeerStatus.query(network, replica);
                 statuses.put(replica, status);
                 received.add(status);
                 raiseMinTerm(status.term());
@@ -57,8 +59,14 @@ final class RejoinGuard {
         }
         queryFailure = failures.toString();
         if (statuses.size() == ReplicaOptions.REPLICA_COUNT - 1) {
-            lowerVoteFloor(Collections.max(
-                    statuses.values().stream().map(PeerStatus::lastEntry).toList()));
+            var assessment = new GroupAssessment(IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
+                    .mapToObj(replica -> statuses.getOrDefault(replica, own))
+                    .toList());
+            if (lineage.admitReplica(assessment, received.size() == statuses.size()) && assessment.isInitialized()) {
+                lowerVoteFloor(assessment.getLastEntry(List.copyOf(statuses.keySet())));
+            } else if (lineage.hasDiverged()) {
+                resetVoteFloor();
+            }
         }
         return received;
     }
@@ -107,14 +115,6 @@ final class RejoinGuard {
         TermIndex current = voteFloor;
         if (current == null || floor.compareTo(current) < 0) {
             voteFloor = floor;
-        }
-    }
-
-    private PeerStatus queryPeer(int replica) throws IOException {
-        try (PeerConnection connection = network.connect(replica)) {
-            connection.beginRequest(PeerConnection.RequestType.GET_STATUS);
-            connection.awaitReply();
-            return PeerStatus.readFrom(connection.getInput());
         }
     }
 }

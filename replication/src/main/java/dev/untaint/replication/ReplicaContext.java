@@ -8,6 +8,7 @@ record ReplicaContext(
         Executor ownerExecutor,
         PeerNetwork network,
         RejoinGuard guard,
+        LineageGuard lineage,
         LogFiles logFiles,
         CheckpointStore checkpoints,
         Proposer.CommitStatistics statistics) {}

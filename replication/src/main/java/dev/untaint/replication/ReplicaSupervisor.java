@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import dev.untaint.core.lineage.LossAcceptance;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -37,6 +38,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private final ReplicaOptions options;
     private final ReplicaContext context;
     private final RejoinGuard guard;
+    private final LineageGuard lineage;
     private final StateMachineFactory factory;
     private final LongSupplier freeBytes;
     private final FileChannel directoryLock;
@@ -66,6 +68,7 @@ final class ReplicaSupervisor implements RaftReplica {
         this.directoryLock = directoryLock;
         options = context.options();
         guard = context.guard();
+        lineage = context.lineage();
         quarantine = context.logFiles().getQuarantine();
         transfer = new CheckpointTransfer(options.directory(), context.network(), context.checkpoints());
         fetcher = new CheckpointFetcher(options, transfer);
@@ -85,11 +88,13 @@ final class ReplicaSupervisor implements RaftReplica {
             lock.close();
             throw e;
         }
+        LineageGuard lineage = new LineageGuard(options, network);
         ReplicaContext context = new ReplicaContext(
                 options,
                 ownerExecutor,
                 network,
-                new RejoinGuard(options, network),
+                new RejoinGuard(options, network, lineage),
+                lineage,
                 logFiles,
                 new CheckpointStore(options.directory()),
                 new Proposer.CommitStatistics(new LongAdder(), new LongAdder()));
@@ -124,6 +129,21 @@ final class ReplicaSupervisor implements RaftReplica {
     public int getLeaderReplica() {
         RatisSession current = session;
         return current == null ? -1 : current.getLeaderReplica();
+    }
+
+    @Override
+    public String getLossEvidence() {
+        return lineage.getLossEvidence();
+    }
+
+    @Override
+    public LossAcceptance getLossAcceptance() {
+        return lineage.getFile().get().progress().acceptance();
+    }
+
+    @Override
+    public void acceptLoss(LossAcceptance acceptance) throws IOException {
+        lineage.acceptLoss(acceptance, getStatus(), getLeaderReplica() >= 0);
     }
 
     @Override
@@ -224,6 +244,13 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     private void runSession() throws IOException {
+        if (lineage.isObsolete()) {
+            storedStatus = null;
+            guard.resetVoteFloor();
+            fetcher.cancelFetch();
+            lineage.setFilesAside();
+            expectedLastEntry = TermIndex.INITIAL_VALUE;
+        }
         if (storedStatus == null) {
             loadFiles();
         }
@@ -233,7 +260,7 @@ final class ReplicaSupervisor implements RaftReplica {
         checkFreeSpace(START_FREE_BYTES);
         if (!guard.hasVoteFloor()) {
             // Before the slow steps, so that a peer that fails meanwhile does not block this start.
-            guard.queryPeers();
+            guard.queryPeers(getStatus());
         }
         failures.clearReports();
         try (RatisSession created = new RatisSession(context, createMachine(workingDirectory))) {
@@ -250,6 +277,7 @@ final class ReplicaSupervisor implements RaftReplica {
 
     private void loadFiles() throws IOException {
         guard.raiseMinTerm(context.logFiles().readTerm());
+        lineage.getFile().loadOnce();
         fetcher.installStagedCheckpoint();
         context.checkpoints().loadNewest();
         TermIndex lastEntry = context.logFiles().repairLog(context.checkpoints().getLastEntry());
@@ -274,33 +302,44 @@ final class ReplicaSupervisor implements RaftReplica {
         }
     }
 
-    /** Returns false if the replica was closed first. */
-    private boolean awaitVoteFloor() {
-        while (!guard.hasVoteFloor()) {
-            stopReason = "waiting for both other replicas, since this disk may be stale" + guard.getQueryFailure();
+    /** Returns false if the replica was closed first, or its files must be set aside. */
+    private boolean awaitVoteFloor() throws IOException {
+        while (!guard.hasVoteFloor() && !lineage.isObsolete()) {
+            stopReason = lineage.hasDiverged()
+                    ? "this disk holds another history than the other two replicas, and was in use after them"
+                    : "waiting for both other replicas, since this disk may be stale" + guard.getQueryFailure();
             if (!sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
                 return false;
             }
-            guard.queryPeers();
+            guard.queryPeers(getStatus());
         }
-        return true;
+        return !lineage.isObsolete();
     }
 
-    /** Returns when the replica is closed or a fetched checkpoint is ready. */
+    /** Returns when the replica is closed, has diverged from its group, or has fetched a checkpoint. */
     private void monitorSession(RatisSession started) throws IOException {
         session = started;
         try {
-            while (!fetcher.hasStagedCheckpoint() && sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
+            while (!fetcher.hasStagedCheckpoint()
+                    && guard.hasVoteFloor()
+                    && !lineage.isObsolete()
+                    && sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
                 checkFreeSpace(MIN_FREE_BYTES);
                 failures.checkReports();
                 started.checkHealth();
                 context.network().closeBlockedConnections();
                 if (started.isCaughtUp()) {
                     quarantine.deleteIfReplaced(context.network());
-                } else {
-                    guard.queryPeers();
+                }
+                started.recordProgress();
+                if (!started.isCaughtUp()
+                        || started.getLeaderReplica() < 0
+                        || !getLossEvidence().isEmpty()) {
+                    guard.queryPeers(getStatus());
                 }
             }
+            started.recordProgress();
+            lineage.getFile().flush();
         } finally {
             stopReason = "restarting";
             session = null;
@@ -326,8 +365,9 @@ final class ReplicaSupervisor implements RaftReplica {
         try {
             do {
                 stopReason = "waiting for both other replicas to rebuild this one: " + corruption.getMessage();
-                List<PeerStatus.Health> healths =
-                        guard.queryPeers().stream().map(PeerStatus::health).toList();
+                List<PeerStatus.Health> healths = guard.queryPeers(getStatus()).stream()
+                        .map(PeerStatus::health)
+                        .toList();
                 if (healths.contains(PeerStatus.Health.CORRUPT)) {
                     throw new IOException("another replica is corrupt too: " + corruption.getMessage(), corruption);
                 }
@@ -338,7 +378,7 @@ final class ReplicaSupervisor implements RaftReplica {
                     expectedLastEntry = TermIndex.INITIAL_VALUE;
                     return;
                 }
-            } while (sleepUnlessClosed(POLL_INTERVAL_MILLIS));
+            } while (!lineage.isObsolete() && sleepUnlessClosed(POLL_INTERVAL_MILLIS));
         } finally {
             storedStatus = null;
         }
@@ -363,7 +403,11 @@ final class ReplicaSupervisor implements RaftReplica {
 
     private PeerStatus getStatus() throws IOException {
         PeerStatus stored = storedStatus;
-        return stored != null ? stored : requireSession().getStatus();
+        PeerStatus status = lineage.createStatus(
+                () -> stored != null ? stored : requireSession().getStatus());
+        return status.health() == PeerStatus.Health.RECOVERING && quarantine.hasLostData()
+                ? new PeerStatus(status.term(), status.lastEntry(), PeerStatus.Health.TRUNCATED, status.lineage())
+                : status;
     }
 
     private void handleRequest(PeerConnection.RequestType type, PeerConnection connection) throws IOException {
@@ -371,6 +415,8 @@ final class ReplicaSupervisor implements RaftReplica {
             case APPEND_ENTRIES -> requireSession().handleAppendEntries(connection);
             case REQUEST_VOTE -> requireSession().handleRequestVote(connection);
             case GET_STATUS -> getStatus().sendReply(connection);
+            case FOLLOW_LEADER -> lineage.handleLeader(connection, lineage.createStatus(requireSession()::getStatus));
+            case ACCEPT_LOSS -> lineage.handleAcceptance(connection, getStatus());
             case OFFER_CHECKPOINT -> {
                 // Without a session, the supervisor may be replacing the files that a fetch uses.
                 requireSession();

@@ -98,6 +98,14 @@ final class StateMachineDriver extends BaseStateMachine {
         }
     }
 
+    TermIndex getAppliedEntry() {
+        return appliedEntry;
+    }
+
+    long getLastUseMillis() {
+        return machine.getLastUseMillis();
+    }
+
     long getAppliedIndex() {
         return appliedEntry.getIndex();
     }

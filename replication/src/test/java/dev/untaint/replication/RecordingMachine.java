@@ -141,4 +141,11 @@ final class RecordingMachine implements CheckpointedStateMachine {
         }
         return links.stream().sorted().toList();
     }
+
+    /** Ids ascend across all histories of a test, so the last one serves as a time. */
+    @Override
+    public long getLastUseMillis() {
+        List<Long> applied = getIds();
+        return applied.isEmpty() ? 0 : applied.getLast() + 1;
+    }
 }

@@ -191,10 +191,12 @@ class CutoverScheduleTest {
     @Test
     void supersededOwnerServesNothingAfterDone() {
         ShardNode.Instance superseded = scenario.getShard(A).getNewestInstance();
+        long writerEpoch =
+                scenario.getCluster().getDurableState().getStreams().getFirst().writerEpoch();
         var oldOwner = scenario.holdMessages(envelope -> switch (envelope.message()) {
-            case StreamMessage.Append append -> envelope.sender() == SHARD_A && append.writerEpoch() == 1;
+            case StreamMessage.Append append -> envelope.sender() == SHARD_A && append.writerEpoch() == writerEpoch;
             case StreamMessage.ShardDirective directive ->
-                envelope.receiver() == SHARD_A && directive.writerEpoch() == 1;
+                envelope.receiver() == SHARD_A && directive.writerEpoch() == writerEpoch;
             default -> false;
         });
         scenario.getShard(A).startReplacement();

@@ -60,7 +60,8 @@ class RegressionScheduleTest {
                                 grant.writerEpoch(),
                                 grant.endPosition(),
                                 grant.clusterTimeMillis() + 3_000,
-                                grant.clusterTimeMillis())));
+                                grant.clusterTimeMillis(),
+                                grant.lineage())));
         scenario.waitUntilServing(A);
 
         scenario.runCommand(FORGER, A, set(110));

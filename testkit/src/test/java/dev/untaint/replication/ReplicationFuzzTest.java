@@ -61,7 +61,7 @@ class ReplicationFuzzTest {
                 .addEntries(LogEntryProto.newBuilder().setTerm(3).setIndex(7))
                 .build());
         sender.sendProgress();
-        new PeerStatus(3, TermIndex.valueOf(3, 7), PeerStatus.Health.CAUGHT_UP).sendReply(sender);
+        new PeerStatus(3, TermIndex.valueOf(3, 7), PeerStatus.Health.CAUGHT_UP, LogLineage.EMPTY).sendReply(sender);
         sender.getOutput().flush();
         Fuzzer.fuzzDecoder(
                 _ -> output.written.toByteArray(),
@@ -70,7 +70,7 @@ class ReplicationFuzzTest {
                     receiver.readRequestType();
                     receiver.readMessage(AppendEntriesRequestProto.parser());
                     receiver.awaitReply();
-                    PeerStatus.readFrom(receiver.getInput());
+                    PeerStatus.readFrom(receiver);
                 },
                 IOException.class);
     }

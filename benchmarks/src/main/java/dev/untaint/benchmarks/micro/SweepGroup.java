@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.Clock;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
@@ -68,7 +69,14 @@ final class SweepGroup implements Network {
     private void receive(Message message) {
         if (message instanceof StreamMessage.OpenStream open) {
             shard.accept(new StreamMessage.StreamOpened(
-                    1, open.processId(), open.openSequence(), 1, endPosition, 0, clock.getWallMillis()));
+                    1,
+                    open.processId(),
+                    open.openSequence(),
+                    1,
+                    endPosition,
+                    0,
+                    clock.getWallMillis(),
+                    Lineage.INITIAL.withBranch(open.processId(), 1, endPosition)));
             sendDirective(List.of(), null);
         } else if (message instanceof StreamMessage.Append append) {
             appendedBytes += append.records().length;

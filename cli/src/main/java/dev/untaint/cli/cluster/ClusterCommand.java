@@ -1,5 +1,6 @@
 package dev.untaint.cli.cluster;
 
+import dev.untaint.cli.incident.AcceptLossCommand;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.NodeConfig;
@@ -13,7 +14,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code untaint cluster}. */
-@Command(name = "cluster", description = "Runs a development cluster on this machine, and grows any cluster.")
+@Command(
+        name = "cluster",
+        subcommands = AcceptLossCommand.class,
+        description = "Runs a development cluster on this machine, and grows any cluster.")
 public final class ClusterCommand extends GrowthCommands {
 
     @Command(name = "up", description = "Creates or resumes a cluster, and returns when all nodes serve.")

@@ -4,11 +4,19 @@ import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
+import dev.untaint.core.loss.LineageCommand;
+import dev.untaint.core.loss.LineageState;
+import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.loss.LossGuard;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.LineageMessage;
+import dev.untaint.core.message.Message;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +38,50 @@ public final class Coordinator implements ReplicatedStateMachine {
     private final ReplicatedLog log;
     private final MetadataState state;
     private final Map<Long, RepairProgress> progressByRepair = new HashMap<>();
+    private @Nullable LossGuard guard;
+    private @Nullable MetadataResumption resumption;
     private @Nullable CoordinatorLeader leader;
+
+    /** The leader roles, as the term's {@link LossGuard} starts and stops them. */
+    private final class GuardedRole implements LossGuard.Machine {
+        @Override
+        public byte[] encodeCommand(LineageCommand command) {
+            return MetadataCommand.CODEC.encode(new MetadataCommand.ChangeLineage(command));
+        }
+
+        @Override
+        public List<Integer> listWitnessLogIds() {
+            return IntStream.range(0, state.getLayout().getTopology().getGroupCount())
+                    .boxed()
+                    .toList();
+        }
+
+        @Override
+        public void startLeader(ReplicatedLog termLog, long term) {
+            stopLeader();
+            if (state.getLineage().isResuming()) {
+                resumption = new MetadataResumption(
+                        new CoordinatorTerm(node, state, termLog, term),
+                        Objects.requireNonNull(guard),
+                        () -> startLeader(termLog, term));
+            } else {
+                leader = new CoordinatorLeader(node, state, termLog, term, progressByRepair);
+            }
+        }
+
+        @Override
+        public void stopLeader() {
+            if (resumption != null) {
+                resumption.stop();
+                resumption = null;
+            }
+            CoordinatorLeader previous = leader;
+            leader = null;
+            if (previous != null) {
+                previous.stop();
+            }
+        }
+    }
 
     public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
         this.node = node;
@@ -40,9 +91,14 @@ public final class Coordinator implements ReplicatedStateMachine {
 
     @Override
     public void apply(List<byte[]> commands) {
-        for (byte[] command : commands) {
-            CommandResult result = state.apply(MetadataCommand.CODEC.decode(command));
-            if (leader != null) {
+        for (byte[] encoded : commands) {
+            MetadataCommand command = MetadataCommand.CODEC.decode(encoded);
+            CommandResult result = state.apply(command);
+            if (guard != null && command instanceof MetadataCommand.ChangeLineage(LineageCommand change)) {
+                guard.onApplied(change);
+            } else if (resumption != null) {
+                resumption.onApplied(result);
+            } else if (leader != null) {
                 leader.onApplied(result);
             }
         }
@@ -51,22 +107,42 @@ public final class Coordinator implements ReplicatedStateMachine {
     @Override
     public void onLeadershipGained(long term) {
         onLeadershipLost();
-        leader = new CoordinatorLeader(node, state, log, term, progressByRepair);
+        guard = new LossGuard(node, state.getLineage(), log, term, new GuardedRole());
+        guard.start();
     }
 
     @Override
     public void onLeadershipLost() {
-        CoordinatorLeader previous = leader;
-        leader = null;
+        LossGuard previous = guard;
+        guard = null;
         if (previous != null) {
             previous.stop();
         }
     }
 
-    public void onReport(int senderNodeId, ControlMessage.GroupReport report) {
-        if (leader != null) {
+    /** Returns whether {@code message} is for the metadata group, and not for the node's log group. */
+    public static boolean isReceiver(Message message) {
+        return message instanceof ControlMessage.GroupReport
+                || (message instanceof ControlMessage.LineageEnvelope envelope
+                        && envelope.receiverLogId() == LogIds.METADATA);
+    }
+
+    public void onMessage(int senderNodeId, Message message) {
+        if (leader != null && message instanceof ControlMessage.GroupReport report) {
             leader.onReport(senderNodeId, report);
+        } else if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
+            guard.onMessage(senderNodeId, envelope);
+            if (leader != null && envelope.body() instanceof LineageMessage.StateRequest request) {
+                guard.send(envelope.senderLogId(), MetadataResumption.createReply(state, request));
+            } else if (resumption != null && envelope.body() instanceof LineageMessage.StateReply reply) {
+                resumption.onReply(envelope.senderLogId(), reply);
+            }
         }
+    }
+
+    /** Returns whether and why the metadata group has stopped. */
+    public LineageState getLineage() {
+        return state.getLineage();
     }
 
     public MetadataSnapshot createSnapshot() {
@@ -84,7 +160,7 @@ public final class Coordinator implements ReplicatedStateMachine {
 
     /** Proposes an administrator's command, and calls back with its outcome. */
     public void submit(MetadataCommand command, Consumer<CommandResult> callback) {
-        if (leader == null) {
+        if (leader == null || guard == null || !guard.isConfirmed()) {
             callback.accept(new CommandResult.Unavailable());
         } else {
             leader.propose(command, callback);

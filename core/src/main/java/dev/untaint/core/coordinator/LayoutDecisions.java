@@ -40,6 +40,14 @@ final class LayoutDecisions {
         return state;
     }
 
+    /** Takes over a log group's copy of the layout, if this log has lost it. */
+    void adoptState(LayoutState copy) {
+        if (copy.sequence() > state.sequence()) {
+            state = copy;
+            topology = topology.withChanges(copy.changes());
+        }
+    }
+
     Topology getTopology() {
         return topology;
     }

@@ -1,12 +1,16 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.codec.VersionedCodec;
+import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the metadata group's log. */
 public sealed interface MetadataCommand {
@@ -110,4 +114,16 @@ public sealed interface MetadataCommand {
 
     @Tag(44)
     record FinishResubmission(long repairId, ResubmissionProgress total) implements PolicyCommand {}
+
+    @Tag(70)
+    record ChangeLineage(LineageCommand command) implements MetadataCommand {}
+
+    /** Takes over what the log groups remember, after an accepted loss. {@code repair} has the next epoch. */
+    @Tag(71)
+    record AdoptGroupState(
+            Policy policy, LayoutState layout, @Nullable Repair repair) implements MetadataCommand {}
+
+    /** No log group remembers anything that this log lacks. */
+    @Tag(72)
+    record FinishResumption() implements MetadataCommand {}
 }

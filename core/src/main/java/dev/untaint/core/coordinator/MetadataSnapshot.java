@@ -1,6 +1,9 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.codec.Since;
+import dev.untaint.core.loss.LineageState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The immutable state of the metadata group at a checkpoint. */
 public record MetadataSnapshot(
@@ -9,7 +12,8 @@ public record MetadataSnapshot(
         long lastOrder,
         LayoutSnapshot layout,
         PolicyState.Snapshot policies,
-        AdminRecords.Snapshot adminRecords) {
+        AdminRecords.Snapshot adminRecords,
+        @Since(4) LineageState.@Nullable Snapshot lineage) {
     public static final MetadataSnapshot EMPTY = new MetadataSnapshot(
-            List.of(), 0, 0, LayoutSnapshot.EMPTY, PolicyState.Snapshot.EMPTY, AdminRecords.Snapshot.EMPTY);
+            List.of(), 0, 0, LayoutSnapshot.EMPTY, PolicyState.Snapshot.EMPTY, AdminRecords.Snapshot.EMPTY, null);
 }

@@ -3,6 +3,11 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.CommandResult.Accepted;
 import dev.untaint.core.coordinator.CommandResult.Conflict;
+import dev.untaint.core.lineage.LogReceipt;
+import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.core.loss.LineageCommand;
+import dev.untaint.core.loss.LineageState;
+import dev.untaint.core.loss.LogIds;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +28,7 @@ final class MetadataState {
     private final LayoutDecisions layout;
     private final PolicyState policies;
     private final AdminRecords adminRecords;
+    private final LineageState lineage;
     private long lastRepairId;
     private long lastOrder;
 
@@ -31,6 +37,7 @@ final class MetadataState {
         snapshot.repairs().forEach(this::putRepair);
         lastRepairId = snapshot.lastRepairId();
         lastOrder = snapshot.lastOrder();
+        lineage = new LineageState(LogIds.METADATA, snapshot.lineage());
         adminRecords = new AdminRecords(snapshot.adminRecords());
         policies = new PolicyState(snapshot.policies());
     }
@@ -42,7 +49,12 @@ final class MetadataState {
                 lastOrder,
                 layout.createSnapshot(),
                 policies.createSnapshot(),
-                adminRecords.createSnapshot());
+                adminRecords.createSnapshot(),
+                lineage.createSnapshot());
+    }
+
+    LineageState getLineage() {
+        return lineage;
     }
 
     PolicyState getPolicies() {
@@ -90,7 +102,16 @@ final class MetadataState {
     }
 
     CommandResult apply(MetadataCommand command) {
+        if (!(command instanceof MetadataCommand.ChangeLineage || command instanceof MetadataCommand.Barrier)) {
+            lineage.advancePosition();
+        }
         return switch (command) {
+            case MetadataCommand.ChangeLineage(LineageCommand change) -> changeLineage(change);
+            case MetadataCommand.AdoptGroupState adoption -> adoptGroupState(adoption);
+            case MetadataCommand.FinishResumption _ -> {
+                lineage.finishResumption();
+                yield new Accepted(0);
+            }
             case MetadataCommand.Barrier _ -> new Accepted(0);
             case MetadataCommand.LayoutCommand layoutCommand ->
                 layout.apply(layoutCommand, findCurrent() != null || policies.findRunning() != null);
@@ -130,6 +151,52 @@ final class MetadataState {
             case MetadataCommand.Finish(long id, Repair.Done done) ->
                 updateRepair(id, repair -> repair.state() instanceof Repair.Committed ? repair.withState(done) : null);
         };
+    }
+
+    private CommandResult changeLineage(LineageCommand change) {
+        if (change instanceof LineageCommand.AcceptLoss accept) {
+            recordAcceptance(LogIds.METADATA, accept.acceptance());
+            // The lost commands may have revoked any token, and cancelled any repair.
+            adminRecords.listTokens().forEach(token -> adminRecords.revokeToken(token.name()));
+            repairs.replaceAll((_, repair) -> repair.state() instanceof Repair.Queued
+                    ? repair.withState(new Repair.Unapplied("stopped before the commit: a loss was accepted"))
+                    : repair);
+        } else if (change instanceof LineageCommand.SaveReceipts(List<LogReceipt> receipts)) {
+            for (LogReceipt receipt : receipts) {
+                if (receipt.acceptance()
+                        .isAfter(lineage.getSavedReceipt(receipt.logId()).acceptance())) {
+                    recordAcceptance(receipt.logId(), receipt.acceptance());
+                }
+            }
+        }
+        lineage.apply(change);
+        return new Accepted(0);
+    }
+
+    private void recordAcceptance(int logId, LossAcceptance acceptance) {
+        adminRecords.appendAuditEntry(
+                new AuditEntry.Action(
+                        acceptance.timeMillis(),
+                        acceptance.actor(),
+                        "loss.accept",
+                        LogIds.getName(logId),
+                        acceptance.reason()),
+                new Accepted(0));
+    }
+
+    private CommandResult adoptGroupState(MetadataCommand.AdoptGroupState adoption) {
+        policies.adoptPolicy(adoption.policy());
+        layout.adoptState(adoption.layout());
+        Repair adopted = adoption.repair();
+        if (adopted != null) {
+            // A repair commits only when the one before it is done.
+            repairs.replaceAll((_, repair) -> repair.state() instanceof Repair.Committed commit
+                    ? repair.withState(new Repair.Done(commit, 0, 0, adopted.createdMillis()))
+                    : repair);
+            putRepair(repairs.getOrDefault(adopted.id(), adopted).withState(adopted.state()));
+            lastRepairId = Math.max(lastRepairId, adopted.id());
+        }
+        return new Accepted(0);
     }
 
     private CommandResult createRepair(MetadataCommand.Create create) {

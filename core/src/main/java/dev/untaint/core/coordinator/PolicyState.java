@@ -35,6 +35,14 @@ public final class PolicyState {
         return new Snapshot(policy.version(), policy.containments(), List.copyOf(resubmissions.values()));
     }
 
+    /** Takes over the containments of a log group's copy of the policy, if this log has lost it. None is lifted. */
+    void adoptPolicy(Policy copy) {
+        if (copy.version() > policy.version()) {
+            copy.containments().forEach(containment -> containments.put(containment.principal(), containment));
+            policy = createPolicy(copy.version() + 1);
+        }
+    }
+
     Policy getPolicy() {
         return policy;
     }

@@ -160,7 +160,7 @@ final class CopySource {
                 : page;
     }
 
-    private static CopyPage createClosurePart(Closure closure, int firstBatch) {
+    static CopyPage.ClosurePart createClosurePart(Closure closure, int firstBatch) {
         List<MemberBatch> batches = closure.batches();
         int endBatch = firstBatch;
         for (int memberCount = 0; endBatch < batches.size() && memberCount < MAX_PAGE_MEMBERS; endBatch++) {

@@ -3,8 +3,10 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.codec.VersionedCodec;
+import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.MemberBatch;
@@ -15,7 +17,10 @@ sealed interface GroupCommand {
     Codec<GroupCommand> CODEC = new VersionedCodec<>(GroupCommand.class);
 
     @Tag(0)
-    record Open(int shardId, StreamMessage.OpenStream owner) implements GroupCommand {}
+    record Open(
+            int shardId,
+            StreamMessage.OpenStream owner,
+            @Since(4) long timeMillis) implements GroupCommand {}
 
     @Tag(1)
     record AppendRecords(int shardId, long timeMillis, StreamMessage.Append append) implements GroupCommand {}
@@ -62,4 +67,15 @@ sealed interface GroupCommand {
 
     @Tag(20)
     record SavePolicy(Policy policy) implements GroupCommand {}
+
+    @Tag(70)
+    record ChangeLineage(LineageCommand command) implements GroupCommand {}
+
+    /** Counts the next epoch as committed, although this group has lost the repair's closure. */
+    @Tag(71)
+    record SkipRepair(StreamMessage.Commit commit) implements GroupCommand {}
+
+    /** After an accepted loss, the group has the cluster's layout, policy and epoch again. */
+    @Tag(72)
+    record FinishResumption() implements GroupCommand {}
 }

@@ -128,6 +128,7 @@ final class GroupLayout {
         Transfer transfer = next.transfer();
         followed = next;
         if (next.changes().size() > topology.getVersion()) {
+            next.changes().stream().skip(topology.getVersion()).forEach(this::hideKeysOfLostSplit);
             setTopology(topology.withChanges(next.changes()));
         }
         if (previous == null || transfer == null || previous.id() != transfer.id()) {
@@ -135,6 +136,18 @@ final class GroupLayout {
             incoming = null;
             if (transfer != null && transfer.change().group() == group) {
                 startCopy(0, CopyCursor.START);
+            }
+        }
+    }
+
+    /** The source of a split learns of it from the coordinator only if its log has lost the seal. */
+    private void hideKeysOfLostSplit(LayoutChange change) {
+        if (change instanceof LayoutChange.SplitShard split
+                && state.getLineage().isResuming()) {
+            int shardId = split.sourceShardId();
+            long endPosition = state.getStream(shardId).endPosition();
+            if (endPosition > 0) {
+                streams.put(shardId, getStoredStream(shardId).withSplitPosition(endPosition));
             }
         }
     }
@@ -165,7 +178,13 @@ final class GroupLayout {
             streams.put(shardId, split ? stored.withSplitPosition(stream.endPosition()) : stored);
             streamState = StreamState.CODEC.encode(stream);
         }
-        seal = new Seal(history.getEndOffset(), new CopyPage.Handover(state.getCommitsAfter(0), streamState, stored));
+        seal = new Seal(
+                history.getEndOffset(),
+                new CopyPage.Handover(
+                        state.getCommitsAfter(0),
+                        streamState,
+                        stored,
+                        state.getStreamLineages().get(shardId)));
         setTopology(topology.withNextChange(change));
     }
 
@@ -230,6 +249,9 @@ final class GroupLayout {
             int shardId = getTargetShardId(change);
             boolean moved = shardId == source.shardId();
             state.putStream(moved ? stream : stream.createSplitStream(shardId, handover.commits()));
+            if (moved && handover.lineage() != null) {
+                state.getStreamLineages().put(shardId, handover.lineage());
+            }
             streams.put(
                     shardId,
                     new StoredStream(

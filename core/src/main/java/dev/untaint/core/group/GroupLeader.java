@@ -6,8 +6,12 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.history.History;
+import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.loss.LossGuard;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +36,8 @@ final class GroupLeader {
     private static final long COORDINATOR_TIMEOUT_MILLIS = 600;
 
     private final GroupTerm term;
+    private final LossGuard guard;
+    private final GroupResumption resumption;
     private final Map<Integer, ShardSession> sessions = new LinkedHashMap<>();
     private final RepairParticipant participant;
     private final CopySource copySource;
@@ -45,9 +51,11 @@ final class GroupLeader {
     private int coordinatorNodeId = -1;
     private long directiveMillis;
 
-    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber) {
+    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber, LossGuard guard) {
+        this.guard = guard;
         term = new GroupTerm(node, state, log, termNumber, this::reconcile);
         participant = new RepairParticipant(term, sessions.values());
+        resumption = new GroupResumption(term, guard);
         copySource = new CopySource(term, sessions);
         copyTarget = new CopyTarget(term);
         policy = new PolicyParticipant(term, sessions.values(), participant.getRuns());
@@ -60,6 +68,7 @@ final class GroupLeader {
         GroupLayout layout = term.state.getLayout();
         if (layout.getOwnedHistory() != sessionsHistory) {
             sessionsHistory = layout.getOwnedHistory();
+            sessions.keySet().removeIf(shardId -> !layout.holdsStream(shardId));
             for (ShardInfo shard : layout.getTopology().getShards()) {
                 if (layout.holdsStream(shard.id())) {
                     sessions.computeIfAbsent(shard.id(), _ -> new ShardSession(term, shard, this::reconcileIfActive));
@@ -105,6 +114,13 @@ final class GroupLeader {
     }
 
     void onShardMessage(int shardId, StreamMessage.FromShard message) {
+        if (message instanceof StreamMessage.CheckReceipt(StreamReceipt receipt)) {
+            if (checkReceipt(shardId, receipt) == StreamLineages.Verdict.OBSOLETE_STORE) {
+                term.node.send(shardId, new StreamMessage.StreamClosed(receipt.getWriterEpoch()));
+            }
+        } else if (message instanceof StreamMessage.OpenStream open && !mayOpenStream(shardId, open)) {
+            return;
+        }
         ShardSession session = sessions.get(shardId);
         if (session == null) {
             copyTarget.onShardMessage(shardId, message);
@@ -113,6 +129,7 @@ final class GroupLeader {
         switch (message) {
             case StreamMessage.Append append -> session.getStream().onAppend(append);
             case StreamMessage.OpenStream open -> session.getStream().onOpen(open);
+            case StreamMessage.CheckReceipt _ -> {}
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
             case StreamMessage.KeysDrained drained -> copySource.onKeysDrained(shardId, drained);
@@ -125,10 +142,40 @@ final class GroupLeader {
         }
     }
 
+    private boolean mayOpenStream(int shardId, StreamMessage.OpenStream open) {
+        return (open.receipt() == null || checkReceipt(shardId, open.receipt()) != StreamLineages.Verdict.LOG_LOSS)
+                && guard.isConfirmed()
+                && resumption.mayOpenStreams();
+    }
+
+    private StreamLineages.Verdict checkReceipt(int shardId, StreamReceipt receipt) {
+        StreamLineages.Verdict verdict = term.state.getStreamLineages().checkReceipt(shardId, receipt);
+        if (verdict == StreamLineages.Verdict.LOG_LOSS) {
+            ShardInfo shard = term.state.getLayout().getTopology().findShard(shardId);
+            guard.reportLoss((shard == null ? "shard_id " + shardId : shard.getName())
+                    + " has acknowledgements that this log lacks (up to position "
+                    + receipt.mark().position()
+                    + "; the stream here ends at "
+                    + term.state.getStream(shardId).endPosition() + ")");
+        }
+        return verdict;
+    }
+
+    private void onLineageMessage(int logId, LineageMessage message) {
+        if (message instanceof LineageMessage.StateReply reply) {
+            resumption.onReply(logId, reply);
+        } else if (message instanceof LineageMessage.StateRequest request) {
+            term.propose(
+                    new GroupCommand.Barrier(),
+                    () -> guard.send(logId, GroupResumption.createReply(term.state, request)));
+        }
+    }
+
     void onControlMessage(int senderNodeId, ControlMessage message) {
         switch (message) {
             case ControlMessage.GroupDirective directive -> {
-                if (participant.onDirective(directive)) {
+                if (guard.isVerified(LogIds.METADATA, directive.stamp().term()) && participant.onDirective(directive)) {
+                    resumption.onDirective(directive);
                     policy.onDirective(directive.policy());
                     followLayout(directive.layout());
                     coordinatorNodeId = senderNodeId;
@@ -150,6 +197,7 @@ final class GroupLeader {
                 }
             }
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
+            case ControlMessage.LineageEnvelope envelope -> onLineageMessage(envelope.senderLogId(), envelope.body());
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
             case ControlMessage.FootprintMessage footprints -> policy.onMessage(senderNodeId, footprints);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
@@ -173,6 +221,7 @@ final class GroupLeader {
     }
 
     private void reconcile() {
+        resumption.reconcile();
         copySource.reconcile();
         participant.reconcile();
         copyTarget.reconcile(participant.isActive());

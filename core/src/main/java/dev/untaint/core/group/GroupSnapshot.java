@@ -1,6 +1,8 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Since;
+import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
@@ -24,7 +26,9 @@ public record GroupSnapshot(
         long expiredOffset,
         long expiredBeforeMillis,
         GroupLayoutSnapshot layout,
-        Policy policy) {
+        Policy policy,
+        @Since(4) LineageState.@Nullable Snapshot lineage,
+        @Since(4) List<StreamLineages.Entry> streamLineages) {
     public static final GroupSnapshot EMPTY = new GroupSnapshot(
             List.of(),
             List.of(),
@@ -35,7 +39,9 @@ public record GroupSnapshot(
             0,
             0,
             GroupLayoutSnapshot.EMPTY,
-            Policy.EMPTY);
+            Policy.EMPTY,
+            null,
+            List.of());
 
     public GroupSnapshot withCommitted(List<PreparedRepair> repairs) {
         return new GroupSnapshot(
@@ -48,6 +54,8 @@ public record GroupSnapshot(
                 expiredOffset,
                 expiredBeforeMillis,
                 layout,
-                policy);
+                policy,
+                lineage,
+                streamLineages);
     }
 }

@@ -5,6 +5,8 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.GroupCommand.AppendRecords;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
+import dev.untaint.core.loss.LineageCommand;
+import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
@@ -28,6 +30,8 @@ final class GroupState {
     private final List<PreparedRepair> committed;
     private final List<MemberBatch> savedMembers;
     private final GroupLayout layout;
+    private final LineageState lineage;
+    private final StreamLineages streamLineages;
     private @Nullable PreparedRepair prepared;
     private Stamp savedRunId;
     private long expiredOffset;
@@ -46,6 +50,8 @@ final class GroupState {
         expiredBeforeMillis = snapshot.expiredBeforeMillis();
         layout = new GroupLayout(group, topology, snapshot.layout(), this, history);
         policy = snapshot.policy();
+        lineage = new LineageState(group, snapshot.lineage());
+        streamLineages = new StreamLineages(this, snapshot.streamLineages());
     }
 
     GroupSnapshot createSnapshot() {
@@ -59,15 +65,32 @@ final class GroupState {
                 expiredOffset,
                 expiredBeforeMillis,
                 layout.createSnapshot(),
-                policy);
+                policy,
+                lineage.createSnapshot(),
+                streamLineages.createSnapshot());
     }
 
     void apply(GroupCommand command) {
+        if (advancesPosition(command)) {
+            lineage.advancePosition();
+        }
         switch (command) {
-            case GroupCommand.Open(int shardId, var owner) -> {
-                streams.put(shardId, getStream(shardId).withOwner(owner));
-                layout.pinInitialDigest(owner.layoutDigest());
+            case GroupCommand.Open open -> {
+                putStream(getStream(open.shardId()).withOwner(open.owner(), streamLineages.startBranch(open)));
+                layout.pinInitialDigest(open.owner().layoutDigest());
             }
+            case GroupCommand.ChangeLineage(LineageCommand change) -> {
+                lineage.apply(change);
+                if (change instanceof LineageCommand.AcceptLoss accept) {
+                    streams.replaceAll(
+                            (_, stream) -> stream.withLoss(accept.acceptance().timeMillis()));
+                }
+            }
+            case GroupCommand.SkipRepair(StreamMessage.Commit commit) -> {
+                commits.add(commit);
+                prepared = null;
+            }
+            case GroupCommand.FinishResumption _ -> lineage.finishResumption();
             case AppendRecords append -> applyAppend(append);
             case GroupCommand.Close(int shardId, long writerEpoch) -> {
                 if (getStream(shardId).writerEpoch() == writerEpoch) {
@@ -93,6 +116,12 @@ final class GroupState {
             case GroupCommand.SavePolicy(Policy next) -> policy = next.version() > policy.version() ? next : policy;
             case GroupCommand.Barrier _ -> {}
         }
+    }
+
+    private static boolean advancesPosition(GroupCommand command) {
+        return command instanceof AppendRecords append
+                ? append.append().recordCount() > 0
+                : !(command instanceof GroupCommand.ChangeLineage || command instanceof GroupCommand.Barrier);
     }
 
     private void applyAppend(AppendRecords command) {
@@ -161,6 +190,22 @@ final class GroupState {
     void setCommits(List<StreamMessage.Commit> allCommits) {
         commits.clear();
         commits.addAll(allCommits);
+    }
+
+    LineageState getLineage() {
+        return lineage;
+    }
+
+    StreamLineages getStreamLineages() {
+        return streamLineages;
+    }
+
+    /** Returns the committed repair of {@code epoch}, unless its closure has expired. */
+    @Nullable PreparedRepair findCommitted(int epoch) {
+        return committed.stream()
+                .filter(repair -> repair.closure().epoch() == epoch)
+                .findFirst()
+                .orElse(null);
     }
 
     GroupLayout getLayout() {

@@ -7,12 +7,17 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
+import dev.untaint.core.loss.LineageCommand;
+import dev.untaint.core.loss.LineageState;
+import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.loss.LossGuard;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +39,36 @@ public final class LogGroup implements ReplicatedStateMachine {
     private final LogNodeContext node;
     private final ReplicatedLog log;
     private final GroupState state;
+    private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
+    private volatile long lastAppendMillis;
+
+    /** The leader role, as the term's {@link LossGuard} starts and stops it. */
+    private final class GuardedRole implements LossGuard.Machine {
+        @Override
+        public byte[] encodeCommand(LineageCommand command) {
+            return GroupCommand.CODEC.encode(new GroupCommand.ChangeLineage(command));
+        }
+
+        @Override
+        public List<Integer> listWitnessLogIds() {
+            return List.of(LogIds.METADATA);
+        }
+
+        @Override
+        public void startLeader(ReplicatedLog termLog, long term) {
+            leader = new GroupLeader(node, state, termLog, term, Objects.requireNonNull(guard));
+        }
+
+        @Override
+        public void stopLeader() {
+            GroupLeader previous = leader;
+            leader = null;
+            if (previous != null) {
+                previous.stop();
+            }
+        }
+    }
 
     /** {@code snapshot} and {@code history} come from the same checkpoint. */
     public LogGroup(LogNodeContext node, ReplicatedLog log, GroupSnapshot snapshot, HistoryWriter history) {
@@ -45,9 +79,15 @@ public final class LogGroup implements ReplicatedStateMachine {
 
     @Override
     public void apply(List<byte[]> commands) {
-        for (byte[] command : commands) {
-            state.apply(GroupCommand.CODEC.decode(command));
-            if (leader != null) {
+        for (byte[] encoded : commands) {
+            GroupCommand command = GroupCommand.CODEC.decode(encoded);
+            state.apply(command);
+            if (command instanceof GroupCommand.AppendRecords append && append.timeMillis() > lastAppendMillis) {
+                lastAppendMillis = append.timeMillis();
+            }
+            if (guard != null && command instanceof GroupCommand.ChangeLineage(LineageCommand change)) {
+                guard.onApplied(change);
+            } else if (leader != null) {
                 leader.onApplied();
             }
         }
@@ -56,20 +96,30 @@ public final class LogGroup implements ReplicatedStateMachine {
     @Override
     public void onLeadershipGained(long term) {
         onLeadershipLost();
-        leader = new GroupLeader(node, state, log, term);
+        guard = new LossGuard(node, state.getLineage(), log, term, new GuardedRole());
+        guard.start();
     }
 
     @Override
     public void onLeadershipLost() {
-        GroupLeader previous = leader;
-        leader = null;
+        LossGuard previous = guard;
+        guard = null;
         if (previous != null) {
             previous.stop();
         }
     }
 
     public void onMessage(int senderNodeId, Message message) {
+        if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
+            guard.onMessage(senderNodeId, envelope);
+        }
         if (message instanceof StreamMessage.FromShard request) {
+            if (guard != null && state.getLineage().isStopped()) {
+                node.send(
+                        senderNodeId,
+                        new StreamMessage.GroupStopped(state.getLineage().getProblem()));
+                return;
+            }
             if (getTopology().getVersion() > 0 && !state.getLayout().holdsStream(senderNodeId)) {
                 node.send(
                         senderNodeId,
@@ -87,6 +137,16 @@ public final class LogGroup implements ReplicatedStateMachine {
 
     public GroupSnapshot createSnapshot() {
         return state.createSnapshot();
+    }
+
+    /** Returns whether and why the group has stopped. */
+    public LineageState getLineage() {
+        return state.getLineage();
+    }
+
+    /** Returns the time of the last append or heartbeat that this instance has applied, or 0. Any thread may call. */
+    public long getLastAppendMillis() {
+        return lastAppendMillis;
     }
 
     public boolean isLeader() {

@@ -111,6 +111,9 @@ final class RepairParticipant {
         Stamp fence = undecided != null
                 ? undecided.attempt()
                 : staging != null ? staging.getDirective().attempt() : null;
+        if (term.state.getLineage().isResuming()) {
+            fence = new Stamp(term.number, 0); // No command may run before the repairs that the group lacks.
+        }
         ControlMessage.Decision commit = directive.commit();
         active = staging != null || fixed != null || (commit != null && !commit.done());
 
@@ -147,7 +150,7 @@ final class RepairParticipant {
 
     /** Proposes the next step of the two-phase commit, one at a time. */
     private void proposeTransition(@Nullable TraceRun staging) {
-        if (proposing) {
+        if (proposing || term.state.getLineage().isResuming()) {
             return;
         }
         PreparedRepair prepared = term.state.getPrepared();

@@ -11,6 +11,7 @@ import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +83,8 @@ final class StreamSession {
             }
             return;
         }
-        if (term.node.clusterClock().findMillis().isEmpty()) {
+        OptionalLong timeMillis = term.node.clusterClock().findMillis();
+        if (timeMillis.isEmpty()) {
             return; // The shard asks again.
         }
         StreamState stream = getState();
@@ -94,7 +96,7 @@ final class StreamSession {
             sendOpened();
             return;
         }
-        changeOwner(new GroupCommand.Open(shard.id(), request), () -> {
+        changeOwner(new GroupCommand.Open(shard.id(), request, timeMillis.getAsLong()), () -> {
             heardMillis = term.node.getMonotonicMillis();
             proposedSequence = 0;
             sendOpened();
@@ -130,7 +132,8 @@ final class StreamSession {
                         stream.writerEpoch(),
                         stream.endPosition(),
                         stream.idLimitMillis(),
-                        term.node.getClusterMillisOrUnknown()));
+                        term.node.getClusterMillisOrUnknown(),
+                        term.state.getStreamLineages().get(shard.id())));
     }
 
     void onAppend(Append append) {

@@ -46,12 +46,12 @@ public record StreamState(
                 newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, lastCrashMillis, inherited);
     }
 
-    StreamState withOwner(StreamMessage.OpenStream owner) {
+    StreamState withOwner(StreamMessage.OpenStream owner, long nextWriterEpoch) {
         return new StreamState(
                 shardId,
                 owner.processId(),
                 owner.openSequence(),
-                writerEpoch + 1,
+                nextWriterEpoch,
                 true,
                 false,
                 0,
@@ -89,6 +89,23 @@ public record StreamState(
                 endPosition,
                 idLimitMillis,
                 lastCrashMillis,
+                summary);
+    }
+
+    /** Returns the closed stream of a log that has lost appends up to {@code timeMillis}, as if its owner had crashed. */
+    StreamState withLoss(long timeMillis) {
+        long limitMillis = Math.max(idLimitMillis, timeMillis);
+        return new StreamState(
+                shardId,
+                processId,
+                openSequence,
+                writerEpoch,
+                false,
+                false,
+                sequence,
+                endPosition,
+                limitMillis,
+                limitMillis,
                 summary);
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.core.log;
 
+import dev.untaint.core.lineage.LossAcceptance;
+
 /** One replica's view of a log that is replicated three times. */
 public interface ReplicatedLog {
     /**
@@ -20,4 +22,9 @@ public interface ReplicatedLog {
 
     /** Discards the state machine and this replica's files, and rebuilds both from the peers. Any thread may call. */
     void reportCorruption(String reason);
+
+    /** Returns the last loss that an operator has accepted for this log. Any thread may call. */
+    default LossAcceptance getLossAcceptance() {
+        return LossAcceptance.NONE;
+    }
 }

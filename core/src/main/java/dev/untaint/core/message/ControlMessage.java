@@ -202,4 +202,8 @@ public sealed interface ControlMessage extends Message {
     @Tag(57)
     record Footprints(Stamp id, int shardId, List<Footprint> footprints, long expiredBeforeMillis)
             implements FootprintMessage {}
+
+    /** A message between the leaders of two logs. The metadata group and log group 0 share their node ids. */
+    @Tag(124)
+    record LineageEnvelope(int senderLogId, int receiverLogId, LineageMessage body) implements ControlMessage {}
 }

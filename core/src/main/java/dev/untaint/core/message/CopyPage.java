@@ -1,7 +1,9 @@
 package dev.untaint.core.message;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StoredStream;
+import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.repair.Closure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,5 +41,6 @@ public sealed interface CopyPage {
     record Handover(
             List<StreamMessage.Commit> commits,
             byte[] streamState,
-            @Nullable StoredStream stored) {}
+            @Nullable StoredStream stored,
+            @Since(4) @Nullable Lineage lineage) {}
 }

@@ -2,8 +2,11 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.lineage.Lineage;
+import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
@@ -32,14 +35,32 @@ public sealed interface StreamMessage extends Message {
      * @param processId random, and constant for the life of the process
      * @param openSequence increases each time this process has discarded its state
      * @param layoutDigest of the initial layout in the cluster file of the shard
+     * @param receipt absent if the shard knows nothing of the stream
      */
     @Tag(0)
-    record OpenStream(long processId, long openSequence, long layoutDigest) implements FromShard {}
+    record OpenStream(
+            long processId,
+            long openSequence,
+            long layoutDigest,
+            @Since(4) @Nullable StreamReceipt receipt) implements FromShard {
+        public OpenStream(long processId, long openSequence, long layoutDigest) {
+            this(processId, openSequence, layoutDigest, null);
+        }
+    }
+
+    /** The owner gets no acknowledgements, perhaps because the log has lost earlier appends. */
+    @Tag(125)
+    record CheckReceipt(StreamReceipt receipt) implements FromShard {}
+
+    /** The group serves nothing until an operator restores its data, or accepts the loss. */
+    @Tag(126)
+    record GroupStopped(String reason) implements FromGroup {}
 
     /**
      * The shard owns the stream, whose records up to {@code endPosition} are durable. It has no lease yet.
      *
      * @param idLimitMillis no earlier owner created an id with a later time
+     * @param lineage its last branch is the new owner's, and starts at {@code writerEpoch}
      */
     @Tag(1)
     record StreamOpened(
@@ -49,7 +70,8 @@ public sealed interface StreamMessage extends Message {
             long writerEpoch,
             long endPosition,
             long idLimitMillis,
-            long clusterTimeMillis)
+            long clusterTimeMillis,
+            Lineage lineage)
             implements FromGroup {}
 
     /**

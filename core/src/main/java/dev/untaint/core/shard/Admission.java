@@ -111,7 +111,11 @@ final class Admission {
         int epoch = session.repair.getEpoch();
         if (!session.isServing(nowMillis)) {
             if (session.isOutOfService(nowMillis) && !call.mustFinish()) {
-                session.calls.abort(call, Outcome.UNAVAILABLE, context.info.getName() + " is not serving");
+                session.calls.abort(
+                        call,
+                        Outcome.UNAVAILABLE,
+                        context.info.getName() + " is not serving"
+                                + (context.groupStopReason.isEmpty() ? "" : ": " + context.groupStopReason));
             } else {
                 parked.add(call);
             }

@@ -25,5 +25,6 @@ public enum Counter {
     CACHE_MISSES,
     QUEUE_ENTRIES_SPILLED,
     STREAM_OPENS,
+    STORES_SET_ASIDE,
     STORE_WIPES
 }

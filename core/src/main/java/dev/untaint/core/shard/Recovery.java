@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the store up to the end of the stream, page by page, and then reads the shard's state from it. Each page is
  * written with its position, so a crash repeats at most one page. A partial base state is wiped.
+ * The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
  */
 final class Recovery {
     private static final long RESEND_MILLIS = 500;
@@ -56,7 +57,7 @@ final class Recovery {
             return;
         }
         session.storeWriter.submit(context.store::getAppliedPosition, session.guard(applied -> {
-            if (applied == PARTIAL_BASE_POSITION || applied > endPosition) {
+            if (applied == PARTIAL_BASE_POSITION) {
                 restartFromEmptyStore();
             } else {
                 continueAfter(applied);

@@ -7,6 +7,7 @@ import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
@@ -59,6 +60,7 @@ public final class Shard {
     private final ShardContext context;
     private final StoreWriter storeWriter;
     private final IncomingLinks incomingLinks;
+    private final ReceiptKeeper receipts;
     private final long processId;
 
     private Session session;
@@ -93,6 +95,7 @@ public final class Shard {
         context = new ShardContext(info, topology, options, environment, store, feedStore, code);
         storeWriter = new StoreWriter(context, this::rebuildStore);
         incomingLinks = new IncomingLinks(context);
+        receipts = new ReceiptKeeper(context, storeWriter);
         processId = environment.random().nextLong();
         session = new Session(context, storeWriter, incomingLinks, this::rebuildStore);
         context.events.setRecovery(() -> restartSession("has failed with an internal error"));
@@ -100,6 +103,7 @@ public final class Shard {
 
     /** Starts to open the stream. Call it once. */
     public void start() {
+        context.events.execute(() -> receipts.loadReceipt(this::requestStream));
         context.events.execute(this::onTick);
     }
 
@@ -171,6 +175,11 @@ public final class Shard {
         });
     }
 
+    /** Returns why the shard's log group has stopped, or an empty string. */
+    public String getGroupStopReason() {
+        return context.groupStopReason;
+    }
+
     public Topology getTopology() {
         return context.topology;
     }
@@ -200,6 +209,9 @@ public final class Shard {
         long now = context.getMonotonicMillis();
         session.onTick(now);
         storeWriter.onTick(now);
+        if (phase == Phase.OPEN) {
+            receipts.onTick(now);
+        }
         boolean expired = now >= phaseDeadlineMillis;
         if (phase == Phase.OPENING && expired) {
             requestStream();
@@ -237,6 +249,9 @@ public final class Shard {
             when phase == Phase.OPENING -> {
                 context.group.followLeader(senderNodeId, pending.term());
                 standbyUntilMillis = context.getMonotonicMillis() + Leases.DURATION_MILLIS;
+                if (pending.canPrefetch()) {
+                    receipts.prepareForPrefetch();
+                }
                 session.standBy(pending.canPrefetch());
             }
             case StreamMessage.StreamOpened opened -> onStreamOpened(senderNodeId, opened);
@@ -246,6 +261,7 @@ public final class Shard {
                     context.clusterClock.addSample(ack.clusterTimeMillis(), context.getMonotonicMillis());
                 }
                 session.stream.onAck(ack.sequence());
+                receipts.onAck(ack, session.stream.getDurablePosition());
                 followLeader(senderNodeId, ack.term());
                 session.admission.retryParkedCalls();
             }
@@ -262,6 +278,11 @@ public final class Shard {
             case StreamMessage.NotLeader(int leaderReplica)
             when context.group.isLeader(senderNodeId) -> session.stream.onLeaderLost(leaderReplica);
             case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.policy.onMessage(reply);
+            case StreamMessage.GroupStopped(String reason)
+            when !reason.equals(context.groupStopReason) -> {
+                context.groupStopReason = reason;
+                LOG.error("{} cannot serve: {}", context.info.getName(), reason);
+            }
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
             case StreamMessage.RecentMembers members -> session.lookups.onRecentMembers(members);
@@ -297,8 +318,13 @@ public final class Shard {
     }
 
     private void requestStream() {
+        StreamReceipt receipt = receipts.findReceipt();
+        if (receipt == null || phase == Phase.STOPPED) {
+            return;
+        }
         // The leader stays silent while another process has a lease, so silence cannot tell the shard who leads.
-        var request = new StreamMessage.OpenStream(processId, openSequence, context.topology.getInitialDigest());
+        var request =
+                new StreamMessage.OpenStream(processId, openSequence, context.topology.getInitialDigest(), receipt);
         context.group.sendToAll(request);
         if (++openAttemptCount % OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST == 0) {
             int replica = openAttemptCount / OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST % NodeIds.REPLICA_COUNT;
@@ -316,12 +342,17 @@ public final class Shard {
         context.count(Counter.STREAM_OPENS);
         context.group.followLeader(senderNodeId, opened.term());
         context.clusterClock.addSample(opened.clusterTimeMillis(), context.getMonotonicMillis());
-        boolean noOwnerBetween = opened.writerEpoch() == lastWriterEpoch + 1;
+        boolean noOwnerBetween = opened.lineage().getPreviousBranch().startMillis() == lastWriterEpoch;
         lastWriterEpoch = opened.writerEpoch();
+        if (!receipts.startBranch(opened)) {
+            // The history that is lost may have changed the layout. The first directive brings the present one.
+            context.topology = context.topology.withChanges(List.of());
+        }
         session.open(opened, noOwnerBetween ? 0 : opened.idLimitMillis());
     }
 
     private void rebuildStore(RuntimeException error) {
+        context.events.execute(() -> receipts.loadReceipt(this::requestStream));
         if (error instanceof FailedStoreException) {
             LOG.error("{} reopens its store", context.info.getName(), error);
             restartSession("had an I/O error in its store");
@@ -350,6 +381,7 @@ public final class Shard {
         if (phase != Phase.STOPPED) {
             phase = Phase.STOPPED;
             session.close("has stopped");
+            receipts.saveIfChanged();
             storeWriter.stop(Objects.requireNonNull(onStopped));
         }
     }

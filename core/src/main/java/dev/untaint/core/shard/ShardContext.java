@@ -25,6 +25,9 @@ final class ShardContext {
     /** The newest layout that a log node has sent. The threads of handlers read it too. */
     volatile Topology topology;
 
+    /** Why the log group has stopped, as its last message said; else empty. */
+    String groupStopReason = "";
+
     private final long[] counts = new long[Counter.values().length];
     private long lastMessageId;
 

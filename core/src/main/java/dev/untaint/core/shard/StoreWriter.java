@@ -134,6 +134,20 @@ final class StoreWriter {
                 position -> appliedPosition = position);
     }
 
+    /** Empties a store that belongs to another history than the stream, without deleting it. */
+    void setAside(Runnable onDone) {
+        context.count(Counter.STORES_SET_ASIDE);
+        submit(
+                () -> {
+                    context.store.setAside();
+                    return 0L;
+                },
+                position -> {
+                    appliedPosition = position;
+                    onDone.run();
+                });
+    }
+
     /** Writes what is left, without retries. */
     void stop(Runnable onStopped) {
         this.onStopped = onStopped;

@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 public final class InMemoryStore implements Store {
     private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     private long appliedPosition;
+    private byte @Nullable [] receipt;
+    private @Nullable InMemoryStore setAsideCopy;
 
     /** Returns an independent copy, which can stand for an old disk. */
     public synchronized InMemoryStore copy() {
         InMemoryStore copy = new InMemoryStore();
         copy.entries.putAll(entries);
         copy.appliedPosition = appliedPosition;
+        copy.receipt = receipt;
         return copy;
     }
 
@@ -62,5 +65,27 @@ public final class InMemoryStore implements Store {
     public synchronized void wipe() {
         entries.clear();
         appliedPosition = 0;
+    }
+
+    @Override
+    public synchronized byte @Nullable [] readReceipt() {
+        return receipt;
+    }
+
+    @Override
+    public synchronized void saveReceipt(byte[] receipt, boolean shouldSync) {
+        this.receipt = receipt;
+    }
+
+    @Override
+    public synchronized void setAside() {
+        setAsideCopy = copy();
+        receipt = null;
+        wipe();
+    }
+
+    /** Returns what the store held when it was last set aside, or null. */
+    public synchronized @Nullable InMemoryStore findSetAsideCopy() {
+        return setAsideCopy;
     }
 }

@@ -38,6 +38,15 @@ public interface Store {
     /** Atomically applies {@code mutations} in order and saves {@code appliedPosition}, which may be negative. */
     void write(List<Mutation> mutations, long appliedPosition);
 
-    /** Deletes everything, even if the data is damaged. */
+    /** Deletes everything but the receipt, even if the data is damaged. */
     void wipe();
+
+    /** Returns the last saved receipt, or null if there is none or it is corrupt. */
+    byte @Nullable [] readReceipt();
+
+    /** Replaces the receipt, a short value that is kept apart from the entries. It is fsynced if {@code shouldSync}. */
+    void saveReceipt(byte[] receipt, boolean shouldSync);
+
+    /** Empties the store, and keeps its entries and its receipt where an operator can find them. */
+    void setAside();
 }

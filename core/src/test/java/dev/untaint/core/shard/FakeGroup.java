@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Append;
@@ -49,6 +50,7 @@ final class FakeGroup {
     private @Nullable Stamp fence;
     private @Nullable Feed feed;
     private long chunkCount;
+    private Lineage lineage = Lineage.INITIAL;
     private long writerEpoch;
     private long sequence;
     private long idLimitMillis;
@@ -70,6 +72,7 @@ final class FakeGroup {
             case StreamMessage.KeysDrained drained -> throw new AssertionError("no directive asked for " + drained);
             case StreamMessage.Fetch fetch ->
                 send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch), StreamMessage.CopiedBase.NONE));
+            case StreamMessage.CheckReceipt _ -> {}
             case StreamMessage.ShardStatus status -> statuses.add(status);
             case StreamMessage.PolicyRequest request ->
                 throw new IllegalStateException("no policy explains " + request);
@@ -177,7 +180,8 @@ final class FakeGroup {
     private void open(StreamMessage.OpenStream open) {
         if (!open.equals(owner)) {
             owner = open;
-            writerEpoch++;
+            lineage = lineage.withBranch(open.processId(), process.getWallMillis(), records.size());
+            writerEpoch = lineage.getLastBranch().startMillis();
             sequence = 0;
             released = false;
         }
@@ -188,7 +192,8 @@ final class FakeGroup {
                 writerEpoch,
                 records.size(),
                 idLimitMillis,
-                process.getWallMillis()));
+                process.getWallMillis(),
+                lineage));
         if (feed == null) {
             sendDirective();
         } else {

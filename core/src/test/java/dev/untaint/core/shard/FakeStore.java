@@ -57,4 +57,19 @@ final class FakeStore implements Store {
             throw new CorruptStoreException("checksum mismatch", new IOException());
         }
     }
+
+    @Override
+    public byte @Nullable [] readReceipt() {
+        return contents.readReceipt();
+    }
+
+    @Override
+    public void saveReceipt(byte[] receipt, boolean shouldSync) {
+        contents.saveReceipt(receipt, shouldSync);
+    }
+
+    @Override
+    public void setAside() {
+        contents.setAside();
+    }
 }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * A {@link Store} in a directory, with RocksDB's block checksums. Thread-safe.
  *
  * <p>Every write also saves the applied position and an identity: the format version, the cluster and the shard. A
- * directory that cannot be opened, or has another identity, is deleted, since the log can rebuild it. The database is
- * created by the first write, so a shard also starts on a full disk.
+ * directory with another identity is set aside. A database that cannot be opened is deleted, since the log can rebuild
+ * it. The database is created by the first write, so a shard also starts on a full disk.
  */
 public final class RocksStore implements Store, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
@@ -44,6 +45,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     private final Path directory;
     private final byte[] identity;
+    private final ReceiptFile receiptFile;
     private final DatabaseOptions options = new DatabaseOptions();
 
     /** Held exclusively to replace the database, whose native memory must not be freed under a reader. */
@@ -56,7 +58,10 @@ public final class RocksStore implements Store, AutoCloseable {
     public RocksStore(Path directory, String clusterId, int shardId) {
         this.directory = directory;
         this.identity = (StoreLayout.FORMAT_VERSION + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8);
-        if (Files.exists(directory)) {
+        receiptFile = new ReceiptFile(directory, identity);
+        if (receiptFile.isForeign()) {
+            setAside();
+        } else if (Files.exists(directory)) {
             openExisting();
         }
     }
@@ -128,8 +133,37 @@ public final class RocksStore implements Store, AutoCloseable {
         try {
             if (!closed) {
                 closeDatabase();
-                deleteDirectory();
+                deleteDatabaseFiles();
             }
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    @Override
+    public byte @Nullable [] readReceipt() {
+        return receiptFile.readReceipt();
+    }
+
+    @Override
+    public void saveReceipt(byte[] receipt, boolean shouldSync) {
+        receiptFile.writeReceipt(receipt, shouldSync);
+    }
+
+    @Override
+    public void setAside() {
+        Path parent = directory.resolveSibling("set-aside");
+        lock.writeLock().lock();
+        try {
+            closeDatabase();
+            if (!closed && !Files.notExists(directory)) {
+                Path target =
+                        Files.createTempDirectory(Files.createDirectories(parent), System.currentTimeMillis() + "-");
+                LOG.warn("{} is not part of the stream's present history; moving it to {}", directory, target);
+                Files.move(directory, target.resolve("store"), StandardCopyOption.ATOMIC_MOVE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot move " + directory + " to " + parent, e);
         } finally {
             lock.writeLock().unlock();
         }
@@ -157,7 +191,9 @@ public final class RocksStore implements Store, AutoCloseable {
                     && Arrays.equals(metadata, Long.BYTES, metadata.length, identity, 0, identity.length)) {
                 return;
             }
-            LOG.info("Discarding {}: it is empty, or of another format version, cluster or shard", directory);
+            if (metadata != null) {
+                setAside();
+            }
         } catch (RocksDBException | CorruptStoreException e) {
             LOG.warn("Discarding {}: {}", directory, e.getMessage());
         }
@@ -166,7 +202,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     /** Only the one writer calls this. It starts by deleting whatever a failed wipe or creation left. */
     private RocksDB createDatabase() throws RocksDBException {
-        deleteDirectory();
+        deleteDatabaseFiles();
         try {
             Files.createDirectories(directory);
         } catch (IOException e) {
@@ -185,13 +221,15 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
-    private void deleteDirectory() {
+    private void deleteDatabaseFiles() {
         if (!Files.exists(directory)) {
             return;
         }
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
+                if (!path.equals(directory) && !path.equals(receiptFile.getPath())) {
+                    Files.delete(path);
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + directory, e);

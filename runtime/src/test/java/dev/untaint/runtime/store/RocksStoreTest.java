@@ -63,11 +63,34 @@ class RocksStoreTest {
 
     @ParameterizedTest
     @CsvSource({"other-cluster,1", "cluster,2"})
-    void discardsForeignStore(String clusterId, int shardId) {
+    void setsForeignStoreAside(String clusterId, int shardId) throws IOException {
         writeEntry();
 
         try (RocksStore store = new RocksStore(directory.resolve("store"), clusterId, shardId)) {
             assertEmptyAndWritable(store);
+        }
+        try (Stream<Path> copies = Files.list(directory.resolve("set-aside"));
+                RocksStore copy =
+                        new RocksStore(copies.findFirst().orElseThrow().resolve("store"), "cluster", 1)) {
+            assertThat(copy.get(KEY)).isEqualTo(VALUE);
+        }
+    }
+
+    @Test
+    void receiptSurvivesAWipeAndIsIgnoredIfCorruptOrForeign() throws IOException {
+        try (RocksStore store = open()) {
+            store.saveReceipt(VALUE, true);
+            assertEmptyAndWritable(store);
+            store.wipe();
+        }
+        try (RocksStore store = open()) {
+            assertThat(store.readReceipt()).isEqualTo(VALUE);
+            flipBit("receipt", 20);
+            assertThat(store.readReceipt()).isNull();
+            store.saveReceipt(VALUE, false);
+        }
+        try (RocksStore store = new RocksStore(directory.resolve("store"), "cluster", 2)) {
+            assertThat(store.readReceipt()).isNull();
         }
     }
 

@@ -76,6 +76,7 @@ public final class AdminServer implements AutoCloseable {
         new ExplainEndpoint(services).register(routes);
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);
+        new LossEndpoints(services, cluster).register(routes);
         new ClusterEndpoints(services).register(routes);
         new HistoryEndpoints(services).register(routes);
         new ThroughputEndpoint(services).register(routes);

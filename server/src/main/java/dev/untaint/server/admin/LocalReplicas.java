@@ -9,6 +9,7 @@ import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.loss.LogIds;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.http.Context;
@@ -161,7 +162,8 @@ final class LocalReplicas {
     <T> T readGroup(Function<LogGroup, T> read) {
         LogGroup group = call(result -> {
             LogGroup candidate = replicas.findGroup();
-            ApiException notLeader = ApiException.createUnavailable("this node does not lead its log group");
+            ApiException notLeader =
+                    createNotLeaderError(replicas.getContext().getGroup(), "this node does not lead its log group");
             if (candidate == null) {
                 throw notLeader;
             }
@@ -181,9 +183,14 @@ final class LocalReplicas {
     private Coordinator getLeadingCoordinator() {
         Coordinator coordinator = replicas.findCoordinator();
         if (coordinator == null || !coordinator.isLeader()) {
-            throw ApiException.createUnavailable("this node is not the coordinator");
+            throw createNotLeaderError(LogIds.METADATA, "this node is not the coordinator");
         }
         return coordinator;
+    }
+
+    private ApiException createNotLeaderError(int logId, String message) {
+        String loss = replicas.getLosses().getProblem(logId);
+        return ApiException.createUnavailable(loss.isEmpty() ? message : loss);
     }
 
     private <T> T call(Consumer<CompletableFuture<T>> task) {

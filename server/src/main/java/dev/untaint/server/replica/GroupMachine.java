@@ -65,6 +65,11 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     }
 
     @Override
+    public long getLastUseMillis() {
+        return machine.getLastAppendMillis();
+    }
+
+    @Override
     public boolean isLeaderIdle() {
         return machine.isLeaderIdle();
     }

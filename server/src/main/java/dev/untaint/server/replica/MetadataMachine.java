@@ -8,17 +8,23 @@ import dev.untaint.replication.Checkpoint;
 import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator with its checkpoint file. */
 final class MetadataMachine extends HostedMachine<Coordinator> {
     private static final String STATE_FILE = "metadata.state";
 
-    private MetadataMachine(Coordinator coordinator, FailureGuard guard, ClusterClock clusterClock) {
+    private final LongSupplier groupUseMillis;
+
+    private MetadataMachine(
+            Coordinator coordinator, FailureGuard guard, ClusterClock clusterClock, LongSupplier groupUseMillis) {
         super(coordinator, guard, clusterClock);
+        this.groupUseMillis = groupUseMillis;
     }
 
-    static MetadataMachine open(LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory)
+    static MetadataMachine open(
+            LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory, LongSupplier groupUseMillis)
             throws IOException {
         MetadataSnapshot snapshot = checkpointDirectory == null
                 ? MetadataSnapshot.EMPTY
@@ -27,7 +33,14 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
         return new MetadataMachine(
                 new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot),
                 guard,
-                node.clusterClock());
+                node.clusterClock(),
+                groupUseMillis);
+    }
+
+    /** The metadata group can be idle for weeks. It is in use whenever log group 0, on the same disk, is. */
+    @Override
+    public long getLastUseMillis() {
+        return groupUseMillis.getAsLong();
     }
 
     @Override

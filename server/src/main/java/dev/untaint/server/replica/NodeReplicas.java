@@ -12,9 +12,11 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.loss.LogIds;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.replication.PeerTls;
 import dev.untaint.replication.RaftReplica;
@@ -46,7 +48,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     /** For the log's caches, and for what each tracer adds in one phase before it checks the budget. */
     private static final long RESERVED_HEAP_BYTES = 512 << 20;
 
-    private static final long CLUSTER_FILE_CHECK_MILLIS = 500;
+    private static final long CHECK_INTERVAL_MILLIS = 500;
     private static final long METADATA_CHECKPOINT_BYTES = 1 << 20;
 
     private record Replica(String name, RaftReplica log, ToIntFunction<LogNodeConfig> port) {}
@@ -55,13 +57,14 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final LogNodeConfig config;
     private final LogNodeContext context;
     private final ShardInspections inspections;
+    private final LossMonitor losses = new LossMonitor();
     private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
     private volatile int fileGroupCount;
     private volatile @Nullable GroupMachine group;
     private volatile @Nullable MetadataMachine metadata;
-    private @Nullable Future<?> clusterFileCheck;
+    private @Nullable Future<?> periodicCheck;
 
     public NodeReplicas(NodeHost host, LogNodeConfig config) {
         this.host = host;
@@ -100,8 +103,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     GroupMachine machine =
                             GroupMachine.open(context, log, workingDirectory, checkpointDirectory, trackingEnabled);
                     group = machine;
+                    losses.setLineage(machine.machine.getLineage());
                     return machine;
                 });
+        losses.addLog(config.group(), replicas.getLast().log);
         if (config.runsMetadataGroup()) {
             // Not the preferred leader of log group 0, so that one crash does not take both.
             startReplica(
@@ -110,12 +115,23 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     1,
                     METADATA_CHECKPOINT_BYTES,
                     (log, _, checkpointDirectory) -> {
-                        MetadataMachine machine = MetadataMachine.open(context, log, checkpointDirectory);
+                        MetadataMachine machine =
+                                MetadataMachine.open(context, log, checkpointDirectory, this::getGroupUseMillis);
                         metadata = machine;
+                        losses.setLineage(machine.machine.getLineage());
                         return machine;
                     });
+            losses.addLog(LogIds.METADATA, replicas.getLast().log);
         }
-        clusterFileCheck = host.getLoop().scheduleRepeatedly(CLUSTER_FILE_CHECK_MILLIS, this::followClusterFile);
+        periodicCheck = host.getLoop().scheduleRepeatedly(CHECK_INTERVAL_MILLIS, () -> {
+            followClusterFile();
+            losses.logChange();
+        });
+    }
+
+    private long getGroupUseMillis() {
+        GroupMachine machine = group;
+        return machine == null ? 0 : machine.getLastUseMillis();
     }
 
     private void startReplica(
@@ -176,13 +192,16 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         }
         if (message instanceof ControlMessage.TimeSample sample) {
             context.clusterClock().onSample(senderNodeId, sample);
-        } else if (message instanceof ControlMessage.GroupReport report) {
+        } else if (Coordinator.isReceiver(message)) {
             MetadataMachine metadataMachine = metadata;
             if (metadataMachine != null) {
-                metadataMachine.deliverMessage(coordinator -> coordinator.onReport(senderNodeId, report));
+                metadataMachine.deliverMessage(coordinator -> coordinator.onMessage(senderNodeId, message));
             }
         } else if (message instanceof InspectionMessage.Inspected answer) {
             inspections.onAnswer(senderNodeId, answer);
+        } else if ((message instanceof StreamMessage.OpenStream || message instanceof StreamMessage.CheckReceipt)
+                && !losses.getStopReason(config.group()).isEmpty()) {
+            context.send(senderNodeId, new StreamMessage.GroupStopped(losses.getStopReason(config.group())));
         } else if (groupMachine != null) {
             groupMachine.onMessage(senderNodeId, message);
         }
@@ -211,6 +230,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     public LogNodeContext getContext() {
         return context;
+    }
+
+    public LossMonitor getLosses() {
+        return losses;
     }
 
     public ShardInspections getInspections() {
@@ -258,6 +281,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     /** Returns why this node is not a working member of its groups, or an empty string. */
     public String getProblem() {
+        String loss = losses.getProblem();
+        if (!loss.isEmpty()) {
+            return loss;
+        }
         for (Replica replica : replicas) {
             String problem = replica.log.getProblem();
             if (!problem.isEmpty() || replica.log.getLeaderReplica() < 0) {
@@ -272,8 +299,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     @Override
     public void close() {
-        if (clusterFileCheck != null) {
-            clusterFileCheck.cancel(false);
+        if (periodicCheck != null) {
+            periodicCheck.cancel(false);
         }
         replicas.forEach(replica -> replica.log.close());
     }

@@ -19,6 +19,7 @@ import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.ReplicaSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class DurableState {
     private final EventQueue events;
     private final LogNodeContext node;
     private final List<LogGroup> groups = new ArrayList<>();
-    private final Coordinator coordinator;
+    private Coordinator coordinator;
     private final List<DurableRecord> records = new ArrayList<>();
     private final Map<Integer, Long> firstEndPositions = new HashMap<>();
     private final List<Long> commitTimestamps = new ArrayList<>();
@@ -82,15 +83,30 @@ public final class DurableState {
     }
 
     void addGroup() {
+        groups.add(createFollower(groups.size()));
+    }
+
+    /** Replaces the state of {@code group}, whose log now consists of {@code entries}. */
+    void restoreGroup(int group, List<ReplicaSet.Entry> entries) {
+        groups.set(group, createFollower(group));
+        entries.forEach(entry -> groups.get(group).apply(entry.commands()));
+    }
+
+    void restoreMetadata(List<ReplicaSet.Entry> entries) {
+        coordinator = new Coordinator(node, new UnusedLog(), MetadataSnapshot.EMPTY);
+        entries.forEach(entry -> coordinator.apply(entry.commands()));
+    }
+
+    private LogGroup createFollower(int group) {
         var follower = new LogNodeContext(
-                NodeIds.ofLogNode(groups.size(), 0),
+                NodeIds.ofLogNode(group, 0),
                 node.topology(),
                 node.environment(),
                 node.clusterClock(),
                 node.retentionMillis(),
                 node.maxClosureSize(),
                 node.tracerBudget());
-        groups.add(new LogGroup(follower, new UnusedLog(), GroupSnapshot.EMPTY, new MemoryHistory(node.topology())));
+        return new LogGroup(follower, new UnusedLog(), GroupSnapshot.EMPTY, new MemoryHistory(node.topology()));
     }
 
     public void addListener(Consumer<DurableRecord> listener) {

@@ -32,8 +32,8 @@ public final class LogNode implements Node {
         void onMessage(Envelope envelope) {
             if (envelope.message() instanceof ControlMessage.TimeSample sample) {
                 context.clusterClock().onSample(envelope.sender(), sample);
-            } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
-                Objects.requireNonNull(metadata).getStateMachine().onReport(envelope.sender(), report);
+            } else if (Coordinator.isReceiver(envelope.message())) {
+                Objects.requireNonNull(metadata).getStateMachine().onMessage(envelope.sender(), envelope.message());
             } else {
                 group.getStateMachine().onMessage(envelope.sender(), envelope.message());
             }

@@ -2,6 +2,7 @@ package dev.untaint.simulator.environment;
 
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 
@@ -123,5 +124,10 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     @Override
     public void reportCorruption(String reason) {
         throw new IllegalStateException("node " + getNodeId() + " reports corruption of an intact history: " + reason);
+    }
+
+    @Override
+    public LossAcceptance getLossAcceptance() {
+        return replicaSet.getLossAcceptance();
     }
 }

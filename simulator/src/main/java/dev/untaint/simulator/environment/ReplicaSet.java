@@ -2,6 +2,7 @@ package dev.untaint.simulator.environment;
 
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     private static final double SNAPSHOT_TRANSFER_PROBABILITY = 0.02;
     private static final double PARTIAL_BATCH_PROBABILITY = 0.2;
 
-    record Entry(long term, List<byte[]> commands) {}
+    public record Entry(long term, List<byte[]> commands) {}
 
     record SavedState<M extends ReplicatedStateMachine>(int entryCount, Checkpoint<M> checkpoint) {}
 
@@ -37,6 +38,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     private final List<Entry> entries = new ArrayList<>();
     private final List<byte[]> proposals = new ArrayList<>();
     private @Nullable Replica<M> leader;
+    private LossAcceptance lossAcceptance = LossAcceptance.NONE;
     private long term;
     private long electionMicros;
     private boolean isCommitScheduled;
@@ -101,6 +103,28 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
                 elected.becomeLeader(electedTerm, entryCount);
             }
         });
+    }
+
+    public List<Entry> copyEntries() {
+        return List.copyOf(entries);
+    }
+
+    /** Breaks the contract: the log, and its term, become those of {@code copy}. All replicas must have crashed. */
+    public void replaceEntries(List<Entry> copy) {
+        entries.clear();
+        entries.addAll(copy);
+        proposals.clear();
+        Collections.fill(savedStates, emptyState);
+        leader = null;
+        term = copy.isEmpty() ? 0 : copy.getLast().term();
+    }
+
+    public void setLossAcceptance(LossAcceptance lossAcceptance) {
+        this.lossAcceptance = lossAcceptance;
+    }
+
+    LossAcceptance getLossAcceptance() {
+        return lossAcceptance;
     }
 
     Entry getEntry(int index) {

@@ -96,4 +96,32 @@ public final class SimulatedStore implements Store {
         }
         return contents;
     }
+
+    @Override
+    public byte @Nullable [] readReceipt() {
+        return contents.readReceipt();
+    }
+
+    @Override
+    public void saveReceipt(byte[] receipt, boolean shouldSync) {
+        contents.saveReceipt(receipt, shouldSync);
+        if (shouldSync) {
+            flushedImages.add(contents.copy());
+        }
+    }
+
+    @Override
+    public void setAside() {
+        contents.setAside();
+    }
+
+    /** Returns the disk's present contents. */
+    public InMemoryStore getContents() {
+        return contents;
+    }
+
+    /** Attaches another disk. The shard's process must have crashed. */
+    public void replaceContents(InMemoryStore other) {
+        contents = other;
+    }
 }

@@ -1,0 +1,82 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.lineage.Lineage;
+import dev.untaint.core.lineage.StreamReceipt;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The part of a group's replicated state that identifies the history of each stream. Each owner starts a branch. */
+public final class StreamLineages {
+    /** One stream's lineage in a checkpoint. */
+    public record Entry(int shardId, Lineage lineage) {}
+
+    /** What a shard's receipt says about the shard and the log. */
+    enum Verdict {
+        /** The log has everything that the receipt covers, or another group holds the stream. */
+        CONSISTENT,
+        /** The shard's store is of a history that had ended when the present one began, or whose loss was accepted. */
+        OBSOLETE_STORE,
+        LOG_LOSS
+    }
+
+    private final GroupState state;
+    private final Map<Integer, Lineage> lineages = new TreeMap<>();
+
+    StreamLineages(GroupState state, List<Entry> entries) {
+        this.state = state;
+        entries.forEach(entry -> lineages.put(entry.shardId, entry.lineage));
+    }
+
+    List<Entry> createSnapshot() {
+        return lineages.entrySet().stream()
+                .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    Lineage get(int shardId) {
+        return lineages.getOrDefault(shardId, Lineage.INITIAL);
+    }
+
+    void put(int shardId, Lineage lineage) {
+        lineages.put(shardId, lineage);
+    }
+
+    /** Returns the new owner's writer epoch. It is the start of its branch, so no other history grants the same one. */
+    long startBranch(GroupCommand.Open open) {
+        StreamState stream = state.getStream(open.shardId());
+        if (open.timeMillis() == 0) {
+            return stream.writerEpoch() + 1; // The command has schema version 3.
+        }
+        Lineage lineage = get(open.shardId())
+                .withBranch(
+                        open.owner().processId(),
+                        Math.max(
+                                open.timeMillis(),
+                                state.getLineage().getAcceptance().timeMillis()),
+                        stream.endPosition());
+        put(open.shardId(), lineage);
+        return lineage.getLastBranch().startMillis();
+    }
+
+    Verdict checkReceipt(int shardId, StreamReceipt receipt) {
+        long presentSinceMillis;
+        if (state.getLayout().holdsStream(shardId)) {
+            StreamState stream = state.getStream(shardId);
+            if (get(shardId).contains(receipt.mark(), stream.endPosition())
+                    && (receipt.getWriterEpoch() != stream.writerEpoch() || receipt.sequence() <= stream.sequence())) {
+                return Verdict.CONSISTENT;
+            }
+            presentSinceMillis = get(shardId).getLastBranch().startMillis();
+        } else if (receipt.getWriterEpoch() > 0
+                && state.getLayout().getTopology().findShard(shardId) == null) {
+            presentSinceMillis = state.getLineage().getOriginMillis(); // The log may have lost the shard's split.
+        } else {
+            return Verdict.CONSISTENT;
+        }
+        return receipt.timeMillis() < presentSinceMillis
+                        || state.getLineage().getAcceptance().covers(receipt.mark())
+                ? Verdict.OBSOLETE_STORE
+                : Verdict.LOG_LOSS;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.untaint.core.loss;
+
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.lineage.LogReceipt;
+import dev.untaint.core.lineage.LossAcceptance;
+import java.util.List;
+
+/** A command for the {@link LineageState} of a log group or of the metadata group. */
+public sealed interface LineageCommand {
+    @Tag(0)
+    record StartBranch(long branchId, long timeMillis) implements LineageCommand {}
+
+    @Tag(1)
+    record SaveReceipts(List<LogReceipt> receipts) implements LineageCommand {}
+
+    @Tag(2)
+    record Stop(String evidence) implements LineageCommand {}
+
+    @Tag(3)
+    record AcceptLoss(long branchId, LossAcceptance acceptance) implements LineageCommand {}
+}

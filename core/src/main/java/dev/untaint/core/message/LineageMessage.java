@@ -1,0 +1,42 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.cluster.LayoutState;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.lineage.HistoryMark;
+import dev.untaint.core.lineage.LogReceipt;
+import dev.untaint.core.repair.Policy;
+import org.jspecify.annotations.Nullable;
+
+/** The messages with which the leaders of two logs detect a loss, and agree again after it was accepted. */
+public sealed interface LineageMessage {
+    /** The sender has seen the receiver's log up to {@code mark}. */
+    @Tag(0)
+    record CheckMark(HistoryMark mark) implements LineageMessage {}
+
+    /** The log that the sender leads in {@code term} contains {@code mark}, or its loss was accepted. */
+    @Tag(1)
+    record MarkConfirmed(HistoryMark mark, long term, LogReceipt receipt) implements LineageMessage {}
+
+    /** A log that resumes asks for the repair of {@code epoch}, with the members from batch {@code firstBatch} on. */
+    @Tag(2)
+    record StateRequest(int epoch, int firstBatch) implements LineageMessage {}
+
+    /**
+     * The sender's copy of the cluster's decisions.
+     *
+     * @param repair absent if the sender has not committed the requested epoch
+     * @param resuming the sender has accepted a loss, and has yet to catch up itself
+     */
+    @Tag(3)
+    record StateReply(
+            StateRequest request,
+            Policy policy,
+            LayoutState layout,
+            @Nullable CommittedRepair repair,
+            boolean resuming) implements LineageMessage {}
+
+    /** {@code part} is absent if the sender does not hold the closure. */
+    record CommittedRepair(
+            StreamMessage.Commit commit, Stamp attempt, long memberCount, CopyPage.@Nullable ClosurePart part) {}
+}

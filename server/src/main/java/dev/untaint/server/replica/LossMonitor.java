@@ -1,0 +1,87 @@
+package dev.untaint.server.replica;
+
+import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.core.loss.LineageState;
+import dev.untaint.core.loss.LogIds;
+import dev.untaint.replication.RaftReplica;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows whether a log of this node has stopped for a loss, which either its replicas or its state machine may have
+ * detected. Thread-safe. Each method that returns a text returns an empty one if there is nothing to report.
+ */
+public final class LossMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(LossMonitor.class);
+
+    private final Map<Integer, RaftReplica> logs = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
+    private final Map<Integer, LineageState> lineages = new ConcurrentHashMap<>();
+    private String loggedReason = "";
+
+    void addLog(int logId, RaftReplica log) {
+        logs.put(logId, log);
+    }
+
+    void setLineage(LineageState lineage) {
+        lineages.put(lineage.getLogId(), lineage);
+    }
+
+    /** Returns the evidence of a loss in any of this node's logs. */
+    public String getEvidence() {
+        return findFirstText(this::getEvidence);
+    }
+
+    /** Returns why the log has stopped or is still resuming, with the remedy. */
+    public String getProblem(int logId) {
+        String reason = getStopReason(logId);
+        LineageState lineage = lineages.get(logId);
+        return reason.isEmpty() && lineage != null ? lineage.getProblem() : reason;
+    }
+
+    String getProblem() {
+        return findFirstText(this::getProblem);
+    }
+
+    String getStopReason(int logId) {
+        String evidence = getEvidence(logId);
+        return evidence.isEmpty() ? "" : LogIds.describeStop(logId, evidence);
+    }
+
+    /** Applies to all logs of this node: they share its disk, so each may have lost entries that nobody witnessed. */
+    public void acceptLoss(LossAcceptance acceptance) throws IOException {
+        for (RaftReplica log : logs.values()) {
+            log.acceptLoss(acceptance);
+        }
+        LOG.warn("{} has accepted the loss: {}", acceptance.actor(), acceptance.reason());
+    }
+
+    /** Only the owner thread calls it. */
+    void logChange() {
+        String reason = findFirstText(this::getStopReason);
+        if (!reason.isEmpty() && !reason.equals(loggedReason)) {
+            LOG.error("{}", reason);
+        }
+        loggedReason = reason;
+    }
+
+    private String getEvidence(int logId) {
+        RaftReplica log = logs.get(logId);
+        LineageState lineage = lineages.get(logId);
+        String evidence = log == null ? "" : log.getLossEvidence();
+        return evidence.isEmpty() && lineage != null ? lineage.getLossEvidence() : evidence;
+    }
+
+    private String findFirstText(Function<Integer, String> getText) {
+        return logs.keySet().stream()
+                .map(getText)
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+}
