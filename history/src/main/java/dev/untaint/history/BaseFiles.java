@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ final class BaseFiles {
                 Files.copy(source, path);
             }
             if (!describeFile(path).equals(file)) {
-                throw new IOException(source + " does not have the size and checksum of " + file);
+                throw new CorruptHistoryException(source + " does not have the size and checksum of " + file);
             }
         }
     }
@@ -52,7 +53,7 @@ final class BaseFiles {
 
     private static Manifest.BaseFile describeFile(Path path) throws IOException {
         byte[] content = isTableFile(path) ? new byte[0] : Files.readAllBytes(path);
-        int checksum = MappedFile.computeChecksum(content, 0, content.length);
+        int checksum = BlockLayout.computeChecksum(content, 0, content.length);
         return new Manifest.BaseFile(path.getFileName().toString(), Files.size(path), checksum);
     }
 

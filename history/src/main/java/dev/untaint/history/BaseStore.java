@@ -5,6 +5,7 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.history.BasePageBuilder;
 import dev.untaint.core.history.CorruptHistoryException;
 import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.history.UnreadableHistoryException;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.rocksdb.NativeLibrary;
@@ -30,6 +31,7 @@ import org.rocksdb.WriteOptions;
 /**
  * The base states of all streams, in a RocksDB that is created at the first fold. It has no write-ahead log, because
  * only checkpoints outlive the process. Thread-safe; the owner thread calls only methods that take no lock.
+ * After a failed flush or compaction RocksDB stays read-only, so the failure listener gets each of its errors.
  *
  * <pre>
  * | shard id (2) | key of {@link StoreLayout} |   the shard's entry
@@ -52,16 +54,16 @@ final class BaseStore implements AutoCloseable {
     private static final long WRITE_BUFFER_BYTES = 16 << 20;
 
     private final Path directory;
-    private final Consumer<CorruptHistoryException> corruptionListener;
+    private final Consumer<Throwable> failureListener;
     private @Nullable Options options;
     private @Nullable RocksDB openDatabase;
     private boolean closed;
     private volatile long foldedOffset;
     private volatile long diskBytes;
 
-    BaseStore(Path directory, Consumer<CorruptHistoryException> corruptionListener) {
+    BaseStore(Path directory, Consumer<Throwable> failureListener) {
         this.directory = directory;
-        this.corruptionListener = corruptionListener;
+        this.failureListener = failureListener;
     }
 
     private static byte[] createKey(int shardId, byte[] storeKey) {
@@ -76,7 +78,7 @@ final class BaseStore implements AutoCloseable {
             return;
         }
         BaseFiles.restore(checkpointDirectory, files, directory);
-        Progress progress = PROGRESS_CODEC.decode(run(database -> database.get(PROGRESS_KEY)));
+        Progress progress = PROGRESS_CODEC.decode(runRead(database -> database.get(PROGRESS_KEY)));
         if (progress.layoutVersion != StoreLayout.FORMAT_VERSION) {
             throw new IOException("the base states have the unsupported layout version " + progress.layoutVersion);
         }
@@ -93,14 +95,14 @@ final class BaseStore implements AutoCloseable {
     }
 
     synchronized long getBasePosition(int shardId) throws IOException {
-        byte[] value = foldedOffset == 0 ? null : run(database -> database.get(createKey(shardId, POSITION_KEY)));
+        byte[] value = foldedOffset == 0 ? null : runRead(database -> database.get(createKey(shardId, POSITION_KEY)));
         return value == null ? 0 : StoreLayout.NUMBER_CODEC.decode(value);
     }
 
     /** Atomically applies the mutations of the records up to {@code newFoldedOffset}. Both maps are by shard id. */
     synchronized void write(Map<Integer, List<Mutation>> mutations, Map<Integer, Long> positions, long newFoldedOffset)
             throws IOException {
-        run(database -> {
+        runWrite(database -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
                 for (Map.Entry<Integer, List<Mutation>> stream : mutations.entrySet()) {
@@ -145,7 +147,7 @@ final class BaseStore implements AutoCloseable {
         }
         Path staging = directory.resolveSibling(directory.getFileName() + "-checkpoint");
         BaseFiles.deleteDirectory(staging);
-        run(database -> {
+        runWrite(database -> {
             try (Checkpoint checkpoint = Checkpoint.create(database)) {
                 checkpoint.createCheckpoint(staging.toString());
                 return true;
@@ -181,7 +183,7 @@ final class BaseStore implements AutoCloseable {
         if (foldedOffset == 0) {
             return;
         }
-        run(database -> {
+        runRead(database -> {
             try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
                     RocksIterator iterator = database.newIterator(readOptions)) {
                 iterator.seek(firstKey);
@@ -195,19 +197,29 @@ final class BaseStore implements AutoCloseable {
     }
 
     private void updateDiskBytes() throws IOException {
-        diskBytes = run(database -> database.getLongProperty("rocksdb.total-sst-files-size"));
+        diskBytes = runRead(database -> database.getLongProperty("rocksdb.total-sst-files-size"));
     }
 
-    private <T> T run(Operation<T> operation) throws IOException {
+    private <T> T runRead(Operation<T> operation) throws IOException {
+        return runOperation(operation, true);
+    }
+
+    private <T> T runWrite(Operation<T> operation) throws IOException {
+        return runOperation(operation, false);
+    }
+
+    private <T> T runOperation(Operation<T> operation, boolean isRead) throws IOException {
         try {
             return operation.run(getDatabase());
         } catch (RocksDBException error) {
             if (error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption) {
                 CorruptHistoryException corruption = new CorruptHistoryException(directory + ": " + error.getMessage());
-                corruptionListener.accept(corruption);
+                failureListener.accept(corruption);
                 throw corruption;
             }
-            throw new IOException("cannot use " + directory, error);
+            IOException failure = new IOException("cannot use " + directory + ": " + error.getMessage(), error);
+            failureListener.accept(isRead ? new UnreadableHistoryException(failure.toString(), error) : failure);
+            throw failure;
         }
     }
 

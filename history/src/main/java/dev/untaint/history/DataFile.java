@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.util.List;
 
@@ -7,10 +8,10 @@ import java.util.List;
 final class DataFile extends HistoryFile implements FrameSource {
     static final String EXTENSION = "data";
 
-    DataFile(MappedFile file, long startOffset, long endOffset) throws IOException {
+    DataFile(MappedFile file, long startOffset, long endOffset) {
         super(file, startOffset, endOffset);
         if (file.getBodyBytes() != endOffset - startOffset) {
-            throw new IOException(file.getPath() + " has " + file.getBodyBytes() + " bytes of frames");
+            throw new CorruptHistoryException(file.getPath() + " has " + file.getBodyBytes() + " bytes of frames");
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.untaint.history;
 
-import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,15 +14,15 @@ final class FileDirectory {
     }
 
     private interface Constructor<T extends HistoryFile> {
-        T create(MappedFile file, long startOffset, long endOffset) throws IOException;
+        T create(MappedFile file, long startOffset, long endOffset);
     }
 
     private final Path directory;
-    private final Consumer<CorruptHistoryException> corruptionListener;
+    private final Consumer<Throwable> failureListener;
 
-    FileDirectory(Path directory, Consumer<CorruptHistoryException> corruptionListener) {
+    FileDirectory(Path directory, Consumer<Throwable> failureListener) {
         this.directory = directory;
-        this.corruptionListener = corruptionListener;
+        this.failureListener = failureListener;
     }
 
     static void delete(HistoryFile file) throws IOException {
@@ -81,10 +80,10 @@ final class FileDirectory {
 
     private <T extends HistoryFile> T open(Path path, long startOffset, long endOffset, Constructor<T> constructor)
             throws IOException {
-        MappedFile file = MappedFile.open(path, corruptionListener);
+        MappedFile file = MappedFile.open(path, failureListener);
         try {
             return constructor.create(file, startOffset, endOffset);
-        } catch (IOException | RuntimeException error) {
+        } catch (RuntimeException error) {
             file.close();
             throw error;
         }

@@ -1,24 +1,27 @@
 package dev.untaint.history;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.untaint.core.codec.ByteWriter;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Writes a file in the format of {@link MappedFile}. Several sections may be written at once. Closing an output that
- * was not finished deletes the file. Not thread-safe.
+ * Writes a file in the current {@link BlockLayout}. Several sections may be written at once, and positions are those of
+ * the body. Checksums are computed from memory, never from what the disk returns. Closing an output that was not
+ * finished deletes the file. Not thread-safe.
  */
 final class FileOutput implements AutoCloseable {
-    static final int BUFFER_BYTES = 64 * MappedFile.PAGE_BYTES;
+    static final int BUFFER_BYTES = 256 << 10;
+
+    private static final BlockLayout LAYOUT = BlockLayout.CURRENT;
 
     /**
      * A file system with large folios caches an aligned write of this size as one huge page. Random reads of the
@@ -31,12 +34,20 @@ final class FileOutput implements AutoCloseable {
 
     private final Path path;
     private final FileChannel channel;
+    private final int salt;
+
+    /** By index, the blocks at the ends of sections, which {@link #finish} writes. */
+    private final Map<Long, byte[]> partialBlocks = new TreeMap<>();
+
+    private long bodyBytes;
+    private long blockCount;
     private long unsyncedBytes;
     private boolean finished;
 
     FileOutput(Path path) throws IOException {
         this.path = path;
-        this.channel = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+        this.salt = BlockLayout.computeSalt(path);
+        this.channel = FileChannel.open(path, CREATE_NEW, WRITE);
     }
 
     Section createSection(long position) {
@@ -44,6 +55,12 @@ final class FileOutput implements AutoCloseable {
     }
 
     void write(long position, byte[] bytes, int length) throws IOException {
+        Section section = createSection(position);
+        section.getWriter().writeRaw(bytes, 0, length);
+        section.flush();
+    }
+
+    private void writeToChannel(long position, byte[] bytes, int length) throws IOException {
         // The JDK copies each write into a cached direct buffer of the same size, so writes stay small.
         for (int written = 0; written < length; ) {
             ByteBuffer chunk = ByteBuffer.wrap(bytes, written, Math.min(HUGE_PAGE_BYTES, length - written));
@@ -56,25 +73,19 @@ final class FileOutput implements AutoCloseable {
         }
     }
 
-    /** Appends the checksums and the footer to all that was written, and syncs the file. */
+    /** Writes the partial blocks and the footer, and syncs the file. */
     void finish() throws IOException {
-        long bodyBytes = channel.size();
-        Section trailer = createSection(bodyBytes);
-        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(bodyBytes, 1, BUFFER_BYTES));
-        for (long position = 0; position < bodyBytes; position += buffer.limit()) {
-            buffer.clear().limit((int) Math.min(buffer.capacity(), bodyBytes - position));
-            while (buffer.hasRemaining()) {
-                if (channel.read(buffer, position + buffer.position()) < 0) {
-                    throw new EOFException(path + " was truncated while it was written");
-                }
-            }
-            for (int offset = 0; offset < buffer.limit(); offset += MappedFile.PAGE_BYTES) {
-                int length = Math.min(MappedFile.PAGE_BYTES, buffer.limit() - offset);
-                trailer.writeInt(MappedFile.computeChecksum(buffer.array(), offset, length));
-            }
+        for (Map.Entry<Long, byte[]> partial : partialBlocks.entrySet()) {
+            long block = partial.getKey();
+            ByteWriter encoded = new ByteWriter();
+            encodeBlock(encoded, block, partial.getValue(), 0, LAYOUT.getBlockLength(block, bodyBytes));
+            writeToChannel(LAYOUT.getBlockPosition(block), encoded.getArray(), encoded.size());
         }
-        trailer.getWriter().writeRaw(MappedFile.createFooter(bodyBytes), 0, MappedFile.FOOTER_BYTES);
-        trailer.flush();
+        if (blockCount != LAYOUT.countBlocks(bodyBytes)) {
+            throw new IllegalStateException(path + " has " + blockCount + " blocks for " + bodyBytes + " bytes");
+        }
+        byte[] footer = BlockLayout.createFooter(bodyBytes, LAYOUT.version());
+        writeToChannel(LAYOUT.getFooterPosition(bodyBytes), footer, footer.length);
         channel.force(false);
         finished = true;
     }
@@ -87,28 +98,34 @@ final class FileOutput implements AutoCloseable {
         }
     }
 
-    /** A buffered, sequential writer of a range of the file. */
+    private void encodeBlock(ByteWriter encoded, long block, byte[] bytes, int offset, int length) {
+        encoded.writeRaw(bytes, offset, length);
+        encoded.writeFixed(LAYOUT.computeBlockChecksum(salt, block, bytes, offset, length), Integer.BYTES);
+        blockCount++;
+    }
+
+    /** A buffered, sequential writer of a range of the body. */
     final class Section {
         private final ByteWriter writer = new ByteWriter();
-        private long flushedPosition;
+
+        /** The whole blocks that precede {@link #writer}, with their checksums. */
+        private final ByteWriter encoded = new ByteWriter();
+
+        private long writerPosition;
+        private long encodedFilePosition;
 
         private Section(long position) {
-            flushedPosition = position;
+            writerPosition = position;
+            encodedFilePosition = LAYOUT.getBlockPosition(LAYOUT.countBlocks(position));
         }
 
         long getPosition() {
-            return flushedPosition + writer.size();
+            return writerPosition + writer.size();
         }
 
-        /** Returns the buffer, after writing what it has up to the next boundary of a huge page. */
         ByteWriter getWriter() throws IOException {
-            int byteCount = HUGE_PAGE_BYTES - (int) (flushedPosition & (HUGE_PAGE_BYTES - 1));
-            if (writer.size() >= byteCount) {
-                write(flushedPosition, writer.getArray(), byteCount);
-                flushedPosition += byteCount;
-                byte[] remainder = Arrays.copyOfRange(writer.getArray(), byteCount, writer.size());
-                writer.clear();
-                writer.writeRaw(remainder, 0, remainder.length);
+            if (writer.size() >= BUFFER_BYTES) {
+                encodeBlocks(writer.size() - LAYOUT.getBlockOffset(getPosition()));
             }
             return writer;
         }
@@ -121,10 +138,45 @@ final class FileOutput implements AutoCloseable {
             getWriter().writeFixed(value, Integer.BYTES);
         }
 
+        /** Ends the section. */
         void flush() throws IOException {
-            write(flushedPosition, writer.getArray(), writer.size());
-            flushedPosition += writer.size();
-            writer.clear();
+            bodyBytes = Math.max(bodyBytes, getPosition());
+            encodeBlocks(writer.size());
+            writeEncoded(encoded.size());
+        }
+
+        /** Takes the first {@code byteCount} bytes of the writer, and writes up to each boundary of a huge page. */
+        private void encodeBlocks(int byteCount) throws IOException {
+            for (int offset = 0; offset < byteCount; ) {
+                long block = writerPosition >>> LAYOUT.blockShift();
+                int blockOffset = LAYOUT.getBlockOffset(writerPosition);
+                int length = Math.min(byteCount - offset, LAYOUT.getBlockBytes() - blockOffset);
+                if (length == LAYOUT.getBlockBytes()) {
+                    encodeBlock(encoded, block, writer.getArray(), offset, length);
+                } else {
+                    byte[] partial = partialBlocks.computeIfAbsent(block, _ -> new byte[LAYOUT.getBlockBytes()]);
+                    System.arraycopy(writer.getArray(), offset, partial, blockOffset, length);
+                }
+                offset += length;
+                writerPosition += length;
+                int chunkBytes = HUGE_PAGE_BYTES - (int) (encodedFilePosition & (HUGE_PAGE_BYTES - 1));
+                if (encoded.size() >= chunkBytes) {
+                    writeEncoded(chunkBytes);
+                }
+            }
+            removePrefix(writer, byteCount);
+        }
+
+        private void writeEncoded(int byteCount) throws IOException {
+            writeToChannel(encodedFilePosition, encoded.getArray(), byteCount);
+            encodedFilePosition += byteCount;
+            removePrefix(encoded, byteCount);
+        }
+
+        private static void removePrefix(ByteWriter buffer, int byteCount) {
+            byte[] remainder = Arrays.copyOfRange(buffer.getArray(), byteCount, buffer.size());
+            buffer.clear();
+            buffer.writeRaw(remainder, 0, remainder.length);
         }
     }
 }

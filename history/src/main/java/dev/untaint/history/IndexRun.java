@@ -3,6 +3,7 @@ package dev.untaint.history;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,12 +25,13 @@ final class IndexRun extends HistoryFile implements PostingSource {
 
     private final IndexSection[] sections;
 
-    IndexRun(MappedFile file, long startOffset, long endOffset) throws IOException {
+    IndexRun(MappedFile file, long startOffset, long endOffset) {
         super(file, startOffset, endOffset);
         long limit = file.getBodyBytes() - Long.BYTES;
         Header header = HEADER_CODEC.read(new ByteReader(file.readBytes(file.getLong(limit), limit)));
         if (header.startOffset != startOffset || header.endOffset != endOffset) {
-            throw new IOException(file.getPath() + " has offsets " + header.startOffset + " to " + header.endOffset);
+            throw new CorruptHistoryException(
+                    file.getPath() + " has offsets " + header.startOffset + " to " + header.endOffset);
         }
         sections = header.sections.stream()
                 .map(section -> new IndexSection(file, section, startOffset))

@@ -3,104 +3,74 @@ package dev.untaint.history;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.untaint.core.history.CorruptHistoryException;
+import dev.untaint.core.history.UnreadableHistoryException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable, memory-mapped file that verifies each page before its first use. It holds one mapping and no file
- * descriptor. Any thread may read without a lock; after {@link #close}, reads throw {@link IllegalStateException}.
+ * An immutable, memory-mapped file in a {@link BlockLayout}. It holds one mapping and no file descriptor. Any thread
+ * may read without a lock; after {@link #close}, reads throw {@link IllegalStateException}.
  *
- * <pre>
- * | body | CRC32C of each 4 KiB of the body | body length (8) | magic (4) | version (4) | CRC32C of these three (4) |
- * </pre>
+ * <p>A mapped page can change whenever the kernel loads it again, so every byte that is returned comes from a verified
+ * copy of its block. Otherwise the failure listener gets, and the read throws, a {@link CorruptHistoryException} or an
+ * {@link UnreadableHistoryException}.
  */
 final class MappedFile implements AutoCloseable {
-    static final int PAGE_SHIFT = 12;
-    static final int PAGE_BYTES = 1 << PAGE_SHIFT;
-    static final int FOOTER_BYTES = 20;
-
-    private static final int MAGIC = 0x53484E55;
-    private static final int FORMAT_VERSION = 1;
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
-    private static final ThreadLocal<byte[]> PAGE_BUFFER = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt CHECKSUM = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
     private final Path path;
+    private final BlockLayout layout;
+    private final long bodyBytes;
+    private final int salt;
+    private final ThreadLocal<BlockCache> caches;
+    private final long firstBlockId;
     private final Arena arena;
     private final MemorySegment mapping;
-    private final long bodyBytes;
-    private final Consumer<CorruptHistoryException> corruptionListener;
+    private final Consumer<Throwable> failureListener;
 
-    /** One bit per page, allocated at the first read. A race can only lose a bit, which repeats a verification. */
-    private long @Nullable [] verifiedPages;
-
-    private MappedFile(Path path, Arena arena, MemorySegment mapping, Consumer<CorruptHistoryException> listener)
-            throws IOException {
+    @SuppressWarnings("MustBeClosedChecker") // The file owns the arena, which holds nothing if the mapping fails.
+    private MappedFile(Path path, FileChannel channel, Consumer<Throwable> failureListener) throws IOException {
         this.path = path;
-        this.arena = arena;
-        this.mapping = mapping;
-        this.corruptionListener = listener;
-        this.bodyBytes = readFooter(path, mapping);
+        this.failureListener = failureListener;
+        long footerPosition = Math.max(0, channel.size() - BlockLayout.FOOTER_BYTES);
+        ByteBuffer footer = readFully(channel, footerPosition, BlockLayout.FOOTER_BYTES);
+        bodyBytes = footer.getLong(0);
+        int version = footer.getInt(Long.BYTES + Integer.BYTES);
+        if (!Arrays.equals(footer.array(), BlockLayout.createFooter(bodyBytes, version))) {
+            throw new CorruptHistoryException("checksum mismatch in the footer of " + path);
+        }
+        layout = version == BlockLayout.VERSION_1.version() ? BlockLayout.VERSION_1 : BlockLayout.CURRENT;
+        if (version != layout.version()) {
+            throw new IOException(path + " has the format version " + version + ", expected 1 to " + layout.version());
+        }
+        if (layout.getFooterPosition(bodyBytes) != footerPosition) {
+            throw new CorruptHistoryException(
+                    path + " does not have the " + bodyBytes + " bytes that its footer names");
+        }
+        salt = BlockLayout.computeSalt(path);
+        caches = BlockCache.getCaches(layout);
+        firstBlockId = BlockCache.reserveBlockIds(layout.countBlocks(bodyBytes));
+        arena = Arena.ofShared();
+        mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, footerPosition + BlockLayout.FOOTER_BYTES, arena);
     }
 
-    /** Verifies the footer only, and throws {@link IOException} if it is invalid. */
-    @SuppressWarnings("MustBeClosedChecker") // The returned file owns the arena.
-    static MappedFile open(Path path, Consumer<CorruptHistoryException> corruptionListener) throws IOException {
-        Arena arena = Arena.ofShared();
+    /** Verifies the footer only, and throws {@link CorruptHistoryException} if it is invalid. */
+    static MappedFile open(Path path, Consumer<Throwable> failureListener) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
-            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            return new MappedFile(path, arena, mapping, corruptionListener);
-        } catch (IOException error) {
-            arena.close();
-            throw error;
+            return new MappedFile(path, channel, failureListener);
         }
-    }
-
-    static byte[] createFooter(long bodyBytes) {
-        ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES).order(LITTLE_ENDIAN);
-        footer.putLong(bodyBytes).putInt(MAGIC).putInt(FORMAT_VERSION);
-        return footer.putInt(computeChecksum(footer.array(), 0, footer.position()))
-                .array();
-    }
-
-    static int computeChecksum(byte[] bytes, int offset, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, length);
-        return (int) checksum.getValue();
-    }
-
-    /**
-     * Call it after a read has failed because its file was unmapped. The JVM aborts an access that is in progress with
-     * an asynchronous exception, and sets the thread's interrupt status, which would fail its next file operation.
-     */
-    static void clearUnmapInterrupt() {
-        var _ = Thread.interrupted();
-    }
-
-    private static long countPages(long byteCount) {
-        return Math.ceilDiv(byteCount, PAGE_BYTES);
-    }
-
-    private static long readFooter(Path path, MemorySegment mapping) throws IOException {
-        long footerPosition = mapping.byteSize() - FOOTER_BYTES;
-        if (footerPosition >= 0) {
-            long bodyBytes = mapping.get(LONG, footerPosition);
-            byte[] footer = mapping.asSlice(footerPosition).toArray(ValueLayout.JAVA_BYTE);
-            if (Arrays.equals(footer, createFooter(bodyBytes))
-                    && bodyBytes + countPages(bodyBytes) * Integer.BYTES == footerPosition) {
-                return bodyBytes;
-            }
-        }
-        throw new IOException(path + " is truncated, corrupt, or not a history file of version " + FORMAT_VERSION);
     }
 
     Path getPath() {
@@ -119,28 +89,36 @@ final class MappedFile implements AutoCloseable {
         return arena.scope().isAlive();
     }
 
-    /** {@code position} is a multiple of 8, so the value lies within one page. */
+    /** {@code position} is a multiple of 8, so the value lies within one block. */
     long getLong(long position) {
-        verifyOnce(position >>> PAGE_SHIFT);
-        return mapping.get(LONG, position);
+        BlockCache cache = caches.get();
+        return (long) LONG.get(cache.bytes, findCachedByte(cache, position));
     }
 
     /** {@code position} is a multiple of 4. */
     int getInt(long position) {
-        verifyOnce(position >>> PAGE_SHIFT);
-        return mapping.get(INT, position);
+        BlockCache cache = caches.get();
+        return (int) INT.get(cache.bytes, findCachedByte(cache, position));
     }
 
-    /** Returns a byte without verifying it. Its only use is to load a cache line. */
+    /** Loads the cache lines of the block at {@code position}. The result is not verified, and has no meaning. */
     int touchByte(long position) {
-        return mapping.get(ValueLayout.JAVA_BYTE, position);
+        long start = layout.getBlockPosition(position >>> layout.blockShift());
+        long end = Math.min(start + layout.getBlockBytes() + Integer.BYTES, mapping.byteSize()) - 1;
+        return mapping.get(ValueLayout.JAVA_BYTE, start)
+                + mapping.get(ValueLayout.JAVA_BYTE, (start + end) >>> 1)
+                + mapping.get(ValueLayout.JAVA_BYTE, end);
     }
 
     void copyTo(long position, byte[] target, int targetOffset, int length) {
-        for (long page = position >>> PAGE_SHIFT; page << PAGE_SHIFT < position + length; page++) {
-            verifyOnce(page);
+        Objects.checkFromIndexSize(position, length, bodyBytes);
+        BlockCache cache = caches.get();
+        for (int copied = 0; copied < length; ) {
+            int count = Math.min(length - copied, layout.getBlockBytes() - layout.getBlockOffset(position + copied));
+            System.arraycopy(
+                    cache.bytes, findCachedByte(cache, position + copied), target, targetOffset + copied, count);
+            copied += count;
         }
-        MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, position, target, targetOffset, length);
     }
 
     /** Returns the body from {@code position} to {@code limit}. */
@@ -150,16 +128,13 @@ final class MappedFile implements AutoCloseable {
         return bytes;
     }
 
-    /** Verifies the pages of a range of the body, even those that were verified before. */
+    /** Verifies the blocks of a range of the body, even those of which this thread has a copy. */
     void scrub(long position, long limit) {
-        for (long page = position >>> PAGE_SHIFT; page < countPages(Math.min(limit, bodyBytes)); page++) {
-            verifyPage(page);
+        BlockCache cache = caches.get();
+        long endBlock = layout.countBlocks(Math.min(limit, bodyBytes));
+        for (long block = position >>> layout.blockShift(); block < endBlock; block++) {
+            loadBlock(cache, 0, block);
         }
-    }
-
-    /** Makes the next read of each page verify it again, and frees the bitmap until then. */
-    void clearVerifiedPages() {
-        verifiedPages = null;
     }
 
     @Override
@@ -167,34 +142,76 @@ final class MappedFile implements AutoCloseable {
         arena.close();
     }
 
-    private void verifyOnce(long page) {
-        long[] bitmap = verifiedPages;
-        if (bitmap == null || (bitmap[(int) (page / Long.SIZE)] & 1L << page) == 0) {
-            verifyAndMark(page);
-        }
+    /**
+     * Call it after a read has failed because its file was unmapped. The JVM aborts an access that is in progress with
+     * an asynchronous exception, and sets the thread's interrupt status, which would fail its next file operation.
+     */
+    static void clearUnmapInterrupt() {
+        var _ = Thread.interrupted();
     }
 
-    private void verifyAndMark(long page) {
-        verifyPage(page);
-        long[] bitmap = verifiedPages;
-        if (bitmap == null) {
-            bitmap = new long[(int) (countPages(bodyBytes) / Long.SIZE + 1)];
-            verifiedPages = bitmap;
+    /** Returns the index in {@code cache.bytes} of the body's byte at {@code position}. */
+    private int findCachedByte(BlockCache cache, long position) {
+        long block = position >>> layout.blockShift();
+        int slot = BlockCache.getSlot(firstBlockId + block);
+        if (cache.blockIds[slot] != firstBlockId + block) {
+            loadBlock(cache, slot, block);
         }
-        bitmap[(int) (page / Long.SIZE)] |= 1L << page;
+        return (slot << layout.blockShift()) + layout.getBlockOffset(position);
     }
 
-    private void verifyPage(long page) {
-        // CRC32C pins the arena of a direct buffer, which would make a concurrent close fail, so it gets a copy.
-        byte[] buffer = PAGE_BUFFER.get();
-        long position = page << PAGE_SHIFT;
-        int length = (int) Math.min(PAGE_BYTES, bodyBytes - position);
-        MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, position, buffer, 0, length);
-        if (computeChecksum(buffer, 0, length) != mapping.get(INT, bodyBytes + page * Integer.BYTES)) {
-            CorruptHistoryException error =
-                    new CorruptHistoryException("checksum mismatch in " + path + " at byte " + position);
-            corruptionListener.accept(error);
-            throw error;
+    private void loadBlock(BlockCache cache, int slot, long block) {
+        cache.blockIds[slot] = 0;
+        int offset = slot << layout.blockShift();
+        int length = layout.getBlockLength(block, bodyBytes);
+        try {
+            MemorySegment.copy(
+                    mapping, ValueLayout.JAVA_BYTE, layout.getBlockPosition(block), cache.bytes, offset, length);
+            int checksum = mapping.get(CHECKSUM, layout.getChecksumPosition(block, bodyBytes));
+            if (layout.computeBlockChecksum(salt, block, cache.bytes, offset, length) != checksum) {
+                throw reportFailure(block, new IOException("the mapping differs from the file"));
+            }
+        } catch (InternalError busError) {
+            throw reportFailure(block, busError);
         }
+        cache.blockIds[slot] = firstBlockId + block;
+    }
+
+    /**
+     * Reads the block again with a system call, which tells an I/O error from wrong bytes. The mapping does not: after
+     * SIGBUS, the JVM continues with arbitrary bytes, and throws {@link InternalError} later.
+     */
+    private RuntimeException reportFailure(long block, Throwable cause) {
+        String location = path + " at byte " + layout.getBlockPosition(block);
+        RuntimeException failure;
+        try (FileChannel channel = FileChannel.open(path)) {
+            int length = layout.getBlockLength(block, bodyBytes);
+            byte[] bytes =
+                    readFully(channel, layout.getBlockPosition(block), length).array();
+            int checksum = readFully(channel, layout.getChecksumPosition(block, bodyBytes), Integer.BYTES)
+                    .getInt(0);
+            failure = layout.computeBlockChecksum(salt, block, bytes, 0, length) == checksum
+                    ? new UnreadableHistoryException("cannot read the mapping of " + location, cause)
+                    : new CorruptHistoryException("checksum mismatch in " + location);
+        } catch (CorruptHistoryException truncated) {
+            failure = truncated;
+        } catch (IOException error) {
+            if (!isOpen()) {
+                return new IllegalStateException(path + " is closed", error);
+            }
+            failure = new UnreadableHistoryException("cannot read " + location + ": " + error.getMessage(), error);
+        }
+        failureListener.accept(failure);
+        return failure;
+    }
+
+    private ByteBuffer readFully(FileChannel channel, long position, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length).order(LITTLE_ENDIAN);
+        while (buffer.hasRemaining()) {
+            if (channel.read(buffer, position + buffer.position()) < 0) {
+                throw new CorruptHistoryException(path + " is truncated before byte " + (position + length));
+            }
+        }
+        return buffer;
     }
 }

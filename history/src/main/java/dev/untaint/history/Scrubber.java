@@ -59,7 +59,7 @@ final class Scrubber {
         }
         position += byteCount;
         if (position == file.getBodyBytes() || !file.isOpen()) {
-            file.clearVerifiedPages();
+
             remainingFiles.removeFirst();
             position = 0;
         }

@@ -3,6 +3,7 @@ package dev.untaint.history;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,14 @@ final class Sealer implements AutoCloseable {
     private final Catalog catalog;
     private final FileDirectory directory;
     private final long maxMemTableBytes;
-    private final Worker worker = new Worker("history-sealer", this::sealOldest);
+    private final Worker worker;
     private volatile @Nullable String failure;
 
-    Sealer(Catalog catalog, FileDirectory directory, int maxMemTableBytes) {
+    Sealer(Catalog catalog, FileDirectory directory, int maxMemTableBytes, Consumer<Throwable> failureListener) {
         this.catalog = catalog;
         this.directory = directory;
         this.maxMemTableBytes = maxMemTableBytes;
+        this.worker = new Worker("history-sealer", this::sealOldest, failureListener);
     }
 
     void start() {

@@ -50,23 +50,27 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             BaseStore base,
             @Nullable RecordIndexer indexer,
             HistoryOptions options,
-            long maxTick) {
+            long maxTick,
+            Consumer<Throwable> failureListener) {
         this.catalog = catalog;
         this.base = base;
-        this.sealer = new Sealer(catalog, directory, options.maxMemTableBytes());
+        this.sealer = new Sealer(catalog, directory, options.maxMemTableBytes(), failureListener);
         this.appender = new Appender(catalog, sealer, indexer, options.maxMemTableBytes(), maxTick);
         Expirer expirer = new Expirer(catalog, base, options.foldPause());
         Merger merger = new Merger(catalog, directory);
         Scrubber scrubber = new Scrubber(catalog, base);
         this.fetcher = new Fetcher(catalog, base, expirer);
         this.workers = List.of(
-                new Worker("history-merger", () -> merger.mergeFiles(SMALL_MERGE_BYTES)),
-                new Worker("history-large-merger", () -> merger.mergeFiles(Long.MAX_VALUE)),
-                new Worker("history-maintenance", () -> {
-                    boolean ready = expirer.expireFiles();
-                    scrubber.scrubSlice();
-                    return ready;
-                }));
+                new Worker("history-merger", () -> merger.mergeFiles(SMALL_MERGE_BYTES), failureListener),
+                new Worker("history-large-merger", () -> merger.mergeFiles(Long.MAX_VALUE), failureListener),
+                new Worker(
+                        "history-maintenance",
+                        () -> {
+                            boolean ready = expirer.expireFiles();
+                            scrubber.scrubSlice();
+                            return ready;
+                        },
+                        failureListener));
     }
 
     /**
@@ -75,18 +79,19 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
      * @param workingDirectory has no files of another history; is created if it is absent
      * @param checkpointDirectory on the same file system, or null for an empty history; may be deleted afterwards
      * @param indexesEnabled false is the benchmark's baseline, in which {@link #find} finds nothing
-     * @param corruptionListener is called once, on any thread, when a checksum first fails after this call
-     * @throws IOException also if the checkpoint is corrupt
+     * @param failureListener is called once, on any thread, when the open history must be replaced: from a peer after a
+     *     {@link CorruptHistoryException}, and else from its last checkpoint
+     * @throws IOException with a {@link CorruptHistoryException} as its cause if the checkpoint is corrupt
      */
     public static SegmentHistory open(
             Path workingDirectory,
             @Nullable Path checkpointDirectory,
             Supplier<Topology> topology,
             boolean indexesEnabled,
-            Consumer<CorruptHistoryException> corruptionListener)
+            Consumer<Throwable> failureListener)
             throws IOException {
         HistoryOptions options = HistoryOptions.createDefault(indexesEnabled);
-        return open(workingDirectory, checkpointDirectory, topology, options, corruptionListener);
+        return open(workingDirectory, checkpointDirectory, topology, options, failureListener);
     }
 
     static SegmentHistory open(
@@ -94,12 +99,12 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             @Nullable Path checkpointDirectory,
             Supplier<Topology> topology,
             HistoryOptions options,
-            Consumer<CorruptHistoryException> corruptionListener)
+            Consumer<Throwable> failureListener)
             throws IOException {
         AtomicBoolean listening = new AtomicBoolean();
-        Consumer<CorruptHistoryException> listener = error -> {
+        Consumer<Throwable> listener = error -> {
             if (listening.getAndSet(false)) {
-                corruptionListener.accept(error);
+                failureListener.accept(error);
             }
         };
         FileDirectory directory = new FileDirectory(Files.createDirectories(workingDirectory), listener);
@@ -111,15 +116,20 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
                 manifest = Manifest.read(checkpointDirectory);
                 directory.linkFiles(checkpointDirectory, manifest, files);
                 base.restore(checkpointDirectory, manifest.baseFiles());
+                if (base.getFoldedOffset() < manifest.dataBoundaries()[0]) {
+                    throw new CorruptHistoryException("the base states end at offset " + base.getFoldedOffset()
+                            + ", before the records at " + manifest.dataBoundaries()[0]);
+                }
             }
-        } catch (IOException | CorruptHistoryException error) {
+        } catch (IOException | RuntimeException error) {
             closeFiles(base, files);
             throw new IOException("cannot open the history in " + checkpointDirectory + ": " + error, error);
         }
         listening.set(true);
         Catalog catalog = new Catalog(manifest, files, new MemTable(manifest.getEndOffset(), 0));
         RecordIndexer indexer = options.indexesEnabled() ? new RecordIndexer(topology) : null;
-        SegmentHistory history = new SegmentHistory(catalog, directory, base, indexer, options, manifest.maxTick());
+        SegmentHistory history =
+                new SegmentHistory(catalog, directory, base, indexer, options, manifest.maxTick(), listener);
         history.sealer.start();
         history.workers.forEach(Worker::start);
         return history;

@@ -8,15 +8,20 @@ import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionTest {
@@ -33,7 +38,7 @@ class CorruptionTest {
             HistoryPair.Snapshot snapshot = writeCheckpointWithBase(pair);
             for (int round = 0; round < 5; round++) {
                 pair.close();
-                pair.corruptions.clear();
+                pair.failures.clear();
                 Path file = selectFile(snapshot.directory(), glob, pair.random);
                 byte[] original = Files.readAllBytes(file);
                 byte[] damaged = original.clone();
@@ -73,11 +78,79 @@ class CorruptionTest {
             bytes[0] ^= 1;
             replaceFile(file, bytes);
             pair.reopen(snapshot);
-            await().atMost(TIMEOUT).until(() -> pair.corruptions.size() == 1);
+            await().atMost(TIMEOUT).until(() -> pair.failures.size() == 1);
+            assertThat(pair.failures).hasOnlyElementsOfType(CorruptHistoryException.class);
         }
     }
 
-    private static HistoryPair.Snapshot writeCheckpointWithBase(HistoryPair pair) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"*.data,1", "*.index,1", "*.data,2", "*.index,2"})
+    void bitThatFlipsAfterItWasReadIsNeverServed(String glob, int formatVersion) throws IOException {
+        try (HistoryPair pair = new HistoryPair(directory, 4, HistoryPair.SMALL_FILES)) {
+            pair.appendRecords(100);
+            HistoryPair.Snapshot snapshot = pair.writeCheckpoint(() -> {});
+            if (formatVersion == 1) {
+                Version1Files.convertCheckpoint(snapshot.directory());
+            }
+            pair.reopen(snapshot);
+            pair.assertEqualAnswers();
+            Path path = selectFile(snapshot.directory(), glob, pair.random);
+            try (MappedFile file = MappedFile.open(path, _ -> {})) {
+                Runnable read = () -> file.readBytes(0, file.getBodyBytes());
+                for (int round = 0; round < 50; round++) {
+                    long position = pair.random.nextLong(file.getFileBytes() - BlockLayout.FOOTER_BYTES);
+                    runInNewThread(read);
+                    flipBit(path, position);
+                    assertThatThrownBy(() -> runInNewThread(read)).hasCauseInstanceOf(CorruptHistoryException.class);
+                    flipBit(path, position);
+                }
+            }
+        }
+    }
+
+    @Test
+    void mergeGivesAFlippedBitNoNewChecksum() throws IOException {
+        try (HistoryPair pair = new HistoryPair(directory, 5, HistoryPair.SMALL_FILES)) {
+            pair.appendRecords(600);
+            pair.writeCheckpoint(() -> {});
+            pair.assertEqualAnswers();
+            List<DataFile> inputs = pair.actual.getVersion().getFiles(DataFile.class);
+            flipBit(inputs.getFirst().getFile().getPath(), 40);
+            Path output = Files.createDirectory(directory.resolve("merged"));
+
+            try (ExecutorService merger = Executors.newSingleThreadExecutor()) {
+                assertThatThrownBy(merger.submit(() -> new FileDirectory(output, _ -> {}).createDataFile(inputs))::get)
+                        .hasCauseInstanceOf(CorruptHistoryException.class);
+            }
+            assertThat(output).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void bitThatFlipsWhileItsFileIsWrittenGetsNoValidChecksum() throws IOException {
+        Path path = directory.resolve("file");
+        try (FileOutput output = new FileOutput(path)) {
+            output.write(0, new byte[10_000], 10_000);
+            flipBit(path, 5_000);
+            output.finish();
+        }
+        try (MappedFile file = MappedFile.open(path, _ -> {})) {
+            assertThatThrownBy(() -> file.readBytes(0, 10_000)).isInstanceOf(CorruptHistoryException.class);
+        }
+    }
+
+    /** The calling thread may have verified copies of the blocks, which it would use instead of the file. */
+    private static void runInNewThread(Runnable task) {
+        CompletableFuture.runAsync(task, Thread.ofPlatform()::start).join();
+    }
+
+    private static void flipBit(Path path, long position) throws IOException {
+        byte[] content = Files.readAllBytes(path);
+        content[(int) position] ^= 1;
+        Files.write(path, content, StandardOpenOption.WRITE);
+    }
+
+    static HistoryPair.Snapshot writeCheckpointWithBase(HistoryPair pair) throws IOException {
         pair.appendRecords(600);
         pair.writeCheckpoint(() -> pair.expire(1));
         await().atMost(TIMEOUT).until(() -> pair.actual.getVersion().getFiles().isEmpty());
@@ -95,7 +168,8 @@ class CorruptionTest {
         } catch (CorruptHistoryException error) {
             assertThat(error).hasMessageContaining("checksum");
         }
-        await().atMost(TIMEOUT).until(() -> pair.corruptions.size() == 1);
+        await().atMost(TIMEOUT).until(() -> pair.failures.size() == 1);
+        assertThat(pair.failures).hasOnlyElementsOfType(CorruptHistoryException.class);
     }
 
     private static Path selectFile(Path checkpoint, String glob, Random random) throws IOException {

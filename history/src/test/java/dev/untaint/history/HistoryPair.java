@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.ByteWriter;
-import dev.untaint.core.history.CorruptHistoryException;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
@@ -47,7 +46,7 @@ final class HistoryPair implements AutoCloseable {
 
     static final HistoryOptions SMALL_FILES = new HistoryOptions(true, 40_000, Duration.ZERO);
 
-    final List<CorruptHistoryException> corruptions = Collections.synchronizedList(new ArrayList<>());
+    final List<Throwable> failures = Collections.synchronizedList(new ArrayList<>());
     final Random random;
     MemoryHistory model = new MemoryHistory(() -> RandomRecords.TOPOLOGY);
     SegmentHistory actual;
@@ -231,7 +230,7 @@ final class HistoryPair implements AutoCloseable {
     private SegmentHistory openHistory(@Nullable Path checkpoint) throws IOException {
         directoryCount++;
         return SegmentHistory.open(
-                getWorkingDirectory(), checkpoint, () -> RandomRecords.TOPOLOGY, options, corruptions::add);
+                getWorkingDirectory(), checkpoint, () -> RandomRecords.TOPOLOGY, options, failures::add);
     }
 
     /** Returns the model's offset of the first record that starts at {@code offset} or later. */

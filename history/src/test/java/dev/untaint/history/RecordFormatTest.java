@@ -84,6 +84,14 @@ class RecordFormatTest {
             }
             history.captureCheckpoint().writeTo(checkpoint);
         }
+        assertThat(digestFiles(checkpoint))
+                .isEqualTo("2760f3721b082203841c62834df33810dc405715092c20eca4c865b9c01420e7");
+        Version1Files.convertCheckpoint(checkpoint);
+        assertThat(digestFiles(checkpoint))
+                .isEqualTo("52ffb9e95c936829f7b9c371f7efe496de5119d393d8868bd83e2b5eae2df592");
+    }
+
+    private static String digestFiles(Path checkpoint) throws Exception {
         MessageDigest digest = MessageDigest.getInstance("SHA-256");
         try (Stream<Path> paths = Files.list(checkpoint)) {
             for (Path path : paths.sorted().toList()) {
@@ -91,8 +99,7 @@ class RecordFormatTest {
                 digest.update(Files.readAllBytes(path));
             }
         }
-        assertThat(HexFormat.of().formatHex(digest.digest()))
-                .isEqualTo("52ffb9e95c936829f7b9c371f7efe496de5119d393d8868bd83e2b5eae2df592");
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     @Test

@@ -52,7 +52,7 @@ class SegmentHistoryTest {
                 }
                 pair.assertEqualAnswers();
             }
-            assertThat(pair.corruptions).isEmpty();
+            assertThat(pair.failures).isEmpty();
         }
     }
 

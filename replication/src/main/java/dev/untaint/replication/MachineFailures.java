@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * files and a rebuild from the peers. Any thread may report, and the supervisor thread checks.
  */
 final class MachineFailures {
-    /** A block that is unreadable in this many sessions in a row, each of which could open its files, is lost. */
+    /** A block that is unreadable in this many sessions, each of which could open its files, is lost. */
     private static final int MAX_READ_ATTEMPTS = 3;
 
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -57,7 +57,9 @@ final class MachineFailures {
             throw new CorruptStateException("a read has failed " + MAX_READ_ATTEMPTS + " times", cause);
         }
         if (cause != null) {
-            throw new IOException(cause);
+            throw isCorruption(cause)
+                    ? new CorruptStateException("the state machine failed", cause)
+                    : new IOException(cause);
         }
     }
 

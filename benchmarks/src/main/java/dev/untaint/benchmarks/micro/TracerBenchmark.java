@@ -113,7 +113,7 @@ public final class TracerBenchmark {
                     () -> topology,
                     true,
                     error -> {
-                        throw error;
+                        throw new IllegalStateException(error);
                     }));
         }
         if (!exists) {

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.history.CorruptHistoryException;
+import dev.untaint.core.history.UnreadableHistoryException;
 import dev.untaint.core.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ final class GroupTerm {
         return new Stamp(number, ++stampCount);
     }
 
-    /** Reads the history on another thread. The callbacks run only if the term still lasts. */
+    /** Reads the history on another thread. The callbacks run only if the term still lasts, which a disk failure ends. */
     <T> void submitRead(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
         node.environment()
                 .background()
@@ -72,7 +73,7 @@ final class GroupTerm {
                             }
                             if (error instanceof CorruptHistoryException) {
                                 log.reportCorruption(error.toString());
-                            } else {
+                            } else if (!(error instanceof UnreadableHistoryException)) {
                                 onFailure.accept(error);
                             }
                         });

@@ -40,11 +40,7 @@ final class GroupMachine extends HostedMachine<LogGroup> {
         GroupSnapshotFiles files = new GroupSnapshotFiles(workingDirectory);
         GroupSnapshot snapshot = checkpointDirectory == null ? GroupSnapshot.EMPTY : files.read(checkpointDirectory);
         SegmentHistory history = SegmentHistory.open(
-                workingDirectory,
-                checkpointDirectory,
-                node.topology(),
-                indexesEnabled,
-                error -> log.reportCorruption(error.toString()));
+                workingDirectory, checkpointDirectory, node.topology(), indexesEnabled, log::restartStateMachine);
         FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
         LogGroup group = new LogGroup(node.withEnvironment(guard.createEnvironment()), log, snapshot, history);
         return new GroupMachine(group, guard, node.clusterClock(), history, files);

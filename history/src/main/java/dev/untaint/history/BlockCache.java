@@ -1,0 +1,36 @@
+package dev.untaint.history;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A thread's verified copies of the blocks that it has read last, direct-mapped. */
+final class BlockCache {
+    private static final int SLOT_COUNT = 64;
+    private static final AtomicLong NEXT_BLOCK_ID = new AtomicLong(1);
+    private static final Map<BlockLayout, ThreadLocal<BlockCache>> CACHES = Map.of(
+            BlockLayout.VERSION_1, ThreadLocal.withInitial(() -> new BlockCache(BlockLayout.VERSION_1)),
+            BlockLayout.CURRENT, ThreadLocal.withInitial(() -> new BlockCache(BlockLayout.CURRENT)));
+
+    /** By slot: the id of its block, or 0. */
+    final long[] blockIds = new long[SLOT_COUNT];
+
+    final byte[] bytes;
+
+    private BlockCache(BlockLayout layout) {
+        bytes = new byte[SLOT_COUNT * layout.getBlockBytes()];
+    }
+
+    static ThreadLocal<BlockCache> getCaches(BlockLayout layout) {
+        return Objects.requireNonNull(CACHES.get(layout));
+    }
+
+    /** Returns the first of {@code blockCount} consecutive ids that no other file has. */
+    static long reserveBlockIds(long blockCount) {
+        return NEXT_BLOCK_ID.getAndAdd(blockCount);
+    }
+
+    static int getSlot(long blockId) {
+        return (int) blockId & (SLOT_COUNT - 1);
+    }
+}
