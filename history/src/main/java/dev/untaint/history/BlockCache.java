@@ -6,19 +6,21 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A thread's verified copies of the blocks that it has read last, direct-mapped. */
 final class BlockCache {
-    private static final int SLOT_COUNT = 64;
+    /** Holds the index blocks of one batch of lookups from their prefetch to their use. */
+    private static final int CAPACITY_BYTES = 64 << 10;
+
     private static final AtomicLong NEXT_BLOCK_ID = new AtomicLong(1);
     private static final Map<BlockLayout, ThreadLocal<BlockCache>> CACHES = Map.of(
             BlockLayout.VERSION_1, ThreadLocal.withInitial(() -> new BlockCache(BlockLayout.VERSION_1)),
             BlockLayout.CURRENT, ThreadLocal.withInitial(() -> new BlockCache(BlockLayout.CURRENT)));
 
     /** By slot: the id of its block, or 0. */
-    final long[] blockIds = new long[SLOT_COUNT];
+    final long[] blockIds;
 
-    final byte[] bytes;
+    final byte[] bytes = new byte[CAPACITY_BYTES];
 
     private BlockCache(BlockLayout layout) {
-        bytes = new byte[SLOT_COUNT * layout.getBlockBytes()];
+        blockIds = new long[CAPACITY_BYTES / layout.getBlockBytes()];
     }
 
     static ThreadLocal<BlockCache> getCaches(BlockLayout layout) {
@@ -30,7 +32,7 @@ final class BlockCache {
         return NEXT_BLOCK_ID.getAndAdd(blockCount);
     }
 
-    static int getSlot(long blockId) {
-        return (int) blockId & (SLOT_COUNT - 1);
+    int getSlot(long blockId) {
+        return (int) blockId & (blockIds.length - 1);
     }
 }

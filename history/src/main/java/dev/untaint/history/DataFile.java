@@ -30,8 +30,8 @@ final class DataFile extends HistoryFile implements FrameSource {
     }
 
     @Override
-    public int touchByte(long offset) {
-        return getFile().touchByte(offset - getStartOffset());
+    public int touchBytes(long firstOffset, long lastOffset) {
+        return getFile().touchBytes(firstOffset - getStartOffset(), lastOffset - getStartOffset());
     }
 
     @Override

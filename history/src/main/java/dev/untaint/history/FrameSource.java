@@ -10,8 +10,8 @@ package dev.untaint.history;
 interface FrameSource extends OffsetRange {
     int MAX_HEADER_BYTES = 17;
 
-    /** Returns the byte at {@code offset} without verifying it. Its only use is to load a cache line. */
-    int touchByte(long offset);
+    /** Loads the cache lines of an inclusive range of at most 128 bytes. The result has no meaning. */
+    int touchBytes(long firstOffset, long lastOffset);
 
     void copyTo(long offset, byte[] target, int targetOffset, int length);
 }

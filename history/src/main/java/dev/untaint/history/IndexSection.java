@@ -88,7 +88,8 @@ final class IndexSection {
     void prefetchKeys(long[] keys, int count, Lookup lookup) {
         int sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += file.touchByte(getFilterPosition(keys[index]));
+            long position = getFilterPosition(keys[index]);
+            sum += file.touchBytes(position, position);
         }
         int foundCount = 0;
         for (int index = 0; index < count; index++) {
@@ -102,20 +103,24 @@ final class IndexSection {
     /** Finds the first block of each of some keys, stores it in {@code lookup.blocks} and loads both of its ends. */
     private void prefetchBlocks(long[] keys, int start, int count, Lookup lookup) {
         int[] blocks = lookup.blocks;
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            long position = getSlotPosition(keys[start + index]);
+            sum += file.touchBytes(position, position);
+        }
         for (int index = 0; index < count; index++) {
             blocks[index] = file.getInt(getSlotPosition(keys[start + index]));
         }
-        int sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += file.touchByte(getEntryPosition(Math.max(0, blocks[index] - 1)))
-                    + file.touchByte(getEntryPosition(Math.min(blockCount, blocks[index] + 2)));
+            sum += file.touchBytes(
+                    getEntryPosition(Math.max(0, blocks[index] - 1)),
+                    getEntryPosition(Math.min(blockCount, blocks[index] + 2)));
         }
         for (int index = 0; index < count; index++) {
             blocks[index] = findBlock(lookup.cursor, keys[start + index], 0);
         }
         for (int index = 0; index < count; index++) {
-            sum += file.touchByte(getBlockPosition(blocks[index]))
-                    + file.touchByte(getBlockPosition(blocks[index] + 1) - 1);
+            sum += file.touchBytes(getBlockPosition(blocks[index]), getBlockPosition(blocks[index] + 1) - 1);
         }
         lookup.touchedSum += sum;
     }

@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import static dev.untaint.history.BlockLayout.CURRENT;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.untaint.core.history.CorruptHistoryException;
@@ -51,7 +52,7 @@ final class MappedFile implements AutoCloseable {
         if (!Arrays.equals(footer.array(), BlockLayout.createFooter(bodyBytes, version))) {
             throw new CorruptHistoryException("checksum mismatch in the footer of " + path);
         }
-        layout = version == BlockLayout.VERSION_1.version() ? BlockLayout.VERSION_1 : BlockLayout.CURRENT;
+        layout = version == BlockLayout.VERSION_1.version() ? BlockLayout.VERSION_1 : CURRENT;
         if (version != layout.version()) {
             throw new IOException(path + " has the format version " + version + ", expected 1 to " + layout.version());
         }
@@ -101,12 +102,20 @@ final class MappedFile implements AutoCloseable {
         return (int) INT.get(cache.bytes, findCachedByte(cache, position));
     }
 
-    /** Loads the cache lines of the block at {@code position}. The result is not verified, and has no meaning. */
-    int touchByte(long position) {
-        long start = layout.getBlockPosition(position >>> layout.blockShift());
-        long end = Math.min(start + layout.getBlockBytes() + Integer.BYTES, mapping.byteSize()) - 1;
+    /** Loads the cache lines of the blocks of two nearby positions. The result is not verified, and has no meaning. */
+    int touchBytes(long firstPosition, long lastPosition) {
+        if (layout.version() != CURRENT.version()) {
+            return 0;
+        }
+        // A constant layout and few loads let the processor overlap the cache misses of many calls.
+        long start = CURRENT.getBlockPosition(firstPosition >>> CURRENT.blockShift());
+        long limit = CURRENT.getBlockPosition((lastPosition >>> CURRENT.blockShift()) + 1);
+        long end = Math.min(limit, mapping.byteSize()) - 1;
+        long step = (end - start) >> 2;
         return mapping.get(ValueLayout.JAVA_BYTE, start)
-                + mapping.get(ValueLayout.JAVA_BYTE, (start + end) >>> 1)
+                + mapping.get(ValueLayout.JAVA_BYTE, start + step)
+                + mapping.get(ValueLayout.JAVA_BYTE, start + 2 * step)
+                + mapping.get(ValueLayout.JAVA_BYTE, end - step)
                 + mapping.get(ValueLayout.JAVA_BYTE, end);
     }
 
@@ -153,7 +162,7 @@ final class MappedFile implements AutoCloseable {
     /** Returns the index in {@code cache.bytes} of the body's byte at {@code position}. */
     private int findCachedByte(BlockCache cache, long position) {
         long block = position >>> layout.blockShift();
-        int slot = BlockCache.getSlot(firstBlockId + block);
+        int slot = cache.getSlot(firstBlockId + block);
         if (cache.blockIds[slot] != firstBlockId + block) {
             loadBlock(cache, slot, block);
         }
@@ -161,9 +170,17 @@ final class MappedFile implements AutoCloseable {
     }
 
     private void loadBlock(BlockCache cache, int slot, long block) {
+        // The usual case has constant arguments, for which the compiler shortens the copy and the checksum.
+        if (layout.version() == CURRENT.version() && block < bodyBytes >>> CURRENT.blockShift()) {
+            copyAndVerify(cache, slot, block, CURRENT, CURRENT.getBlockBytes());
+        } else {
+            copyAndVerify(cache, slot, block, layout, layout.getBlockLength(block, bodyBytes));
+        }
+    }
+
+    private void copyAndVerify(BlockCache cache, int slot, long block, BlockLayout layout, int length) {
         cache.blockIds[slot] = 0;
         int offset = slot << layout.blockShift();
-        int length = layout.getBlockLength(block, bodyBytes);
         try {
             MemorySegment.copy(
                     mapping, ValueLayout.JAVA_BYTE, layout.getBlockPosition(block), cache.bytes, offset, length);

@@ -94,8 +94,10 @@ final class MemTable implements FrameSource, PostingSource {
     }
 
     @Override
-    public int touchByte(long offset) {
-        return frames[(int) (offset - startOffset)];
+    public int touchBytes(long firstOffset, long lastOffset) {
+        int first = (int) (firstOffset - startOffset);
+        int last = (int) (lastOffset - startOffset);
+        return frames[first] + frames[(first + last) >>> 1] + frames[last];
     }
 
     @Override

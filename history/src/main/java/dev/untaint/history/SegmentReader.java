@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the frames and postings of a {@link Catalog} without locks. One thread uses it at a time. */
 final class SegmentReader implements HistoryReader {
-    /** Most frames fit, so they take one copy. */
-    private static final int FIRST_COPY_BYTES = 128;
+    /** Most frames fit. */
+    private static final int PREFETCH_BYTES = 128;
 
     /** A fold reads a record once for each of its fields, so frames above this size are cached. */
     private static final int MAX_UNCACHED_FRAME_BYTES = 64 << 10;
@@ -28,7 +28,7 @@ final class SegmentReader implements HistoryReader {
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
-    private byte[] buffer = new byte[4 * FIRST_COPY_BYTES];
+    private byte[] buffer = new byte[4 * PREFETCH_BYTES];
     /** The loaded frame: {@link #buffer}, or one of {@link #largeFrames}. */
     private byte[] frame = buffer;
 
@@ -133,10 +133,8 @@ final class SegmentReader implements HistoryReader {
         for (int index = 0; index < count; index++) {
             FrameSource source = prefetchSources[index];
             long offset = offsets[start + index];
-            if (source != null && offset + FIRST_COPY_BYTES <= source.getEndOffset()) {
-                sum += source.touchByte(offset)
-                        + source.touchByte(offset + FIRST_COPY_BYTES / 2)
-                        + source.touchByte(offset + FIRST_COPY_BYTES - 1);
+            if (source != null && offset + PREFETCH_BYTES <= source.getEndOffset()) {
+                sum += source.touchBytes(offset, offset + PREFETCH_BYTES - 1);
             }
         }
         lookup.touchedSum += sum;
@@ -246,7 +244,10 @@ final class SegmentReader implements HistoryReader {
     }
 
     private void copyFrame(FrameSource source, long offset) {
-        int copiedBytes = (int) Math.min(FIRST_COPY_BYTES, source.getEndOffset() - offset);
+        // The first copy ends with the header's last block, so that no block beyond the frame is verified.
+        long headerEnd = offset - source.getStartOffset() + FrameSource.MAX_HEADER_BYTES;
+        int alignedBytes = FrameSource.MAX_HEADER_BYTES + BlockLayout.CURRENT.getBlockOffset(-headerEnd);
+        int copiedBytes = (int) Math.min(alignedBytes, source.getEndOffset() - offset);
         source.copyTo(offset, buffer, 0, copiedBytes);
         header.reset(buffer, 0, copiedBytes);
         recordLength = (int) header.readUnsigned();
