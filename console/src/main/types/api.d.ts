@@ -10,7 +10,14 @@ declare namespace Api {
     created_at: string;
     created_by: string;
   }
-  interface Page<Row> {
+  /** What a list or a section of a report may lack. */
+  interface Gaps {
+    incomplete: boolean;
+    incomplete_reasons: string[];
+  }
+  interface Page<Row> extends Partial<Gaps> {
+    as_of?: string;
+    default_max_tainted_requests?: number;
     items: Row[];
     next_cursor: string | null;
     total: number | null;
@@ -124,14 +131,15 @@ declare namespace Api {
     to_handler: string;
     requests: number;
   }
-  interface RequestSummary {
+  interface RequestSummary extends Gaps {
+    default_max_tainted_requests: number;
     total: number;
     marked: number;
     timeline: Timeline;
     flows: Flow[];
     handlers: { service: string; handler: string; requests: number; marked_requests: number; writes: number }[];
   }
-  interface ChangeSummary {
+  interface ChangeSummary extends Gaps {
     total: number;
     violations: number;
     services: { service: string; fields: number }[];
@@ -141,11 +149,11 @@ declare namespace Api {
   interface Summary {
     ready: boolean;
     error: string | null;
-    as_of: string | null;
+    as_of: string;
     committed: boolean;
     requests: RequestSummary | null;
     changes: ChangeSummary | null;
-    exposed: { total: number; incomplete: boolean } | null;
+    exposed: (Gaps & { total: number }) | null;
   }
   interface Change extends FieldChange {
     service: string;
@@ -164,8 +172,14 @@ declare namespace Api {
     payload: unknown;
     status: string;
   }
+  interface SignOff {
+    actor: string;
+    time: string;
+    note: string;
+  }
   interface WorklistItem extends Effect {
-    sign_off: { actor: string; time: string; note: string } | null;
+    sign_off: SignOff | null;
+    later_sign_offs?: SignOff[];
   }
   interface WorklistSummary {
     total: number;

@@ -60,7 +60,7 @@ export async function startCluster() {
   });
   for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
 
-  /** @type {{admin_urls: string[], admin_token_file: string, nodes: {service?: string, http_url?: string}[]}} */
+  /** @type {{admin_urls: string[], admin_token_file: string, nodes: {name: string, pid_file: string, service?: string, http_url?: string}[]}} */
   const file = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
   const rootToken = readFileSync(file.admin_token_file, "utf8").trim();
   const gatewayUrl = file.nodes.find((node) => node.service === "gateway")?.http_url;
@@ -84,18 +84,45 @@ export async function startCluster() {
   }
 
   /** Waits until no child request or effect is pending. */
-  async function waitUntilIdle() {
+  function waitUntilIdle() {
+    return waitForStatus((status) => status.pending_sends === 0 && status.pending_effects === 0);
+  }
+
+  /** @param {(status: Partial<Api.ClusterStatus>) => unknown} condition */
+  async function waitForStatus(condition) {
     const deadlineMillis = Date.now() + IDLE_TIMEOUT_MILLIS;
     for (;;) {
       const response = await fetch(`${file.admin_urls[0]}/v1/status`, {
         headers: { Authorization: `Bearer ${rootToken}` },
       });
       const status = await response.json();
-      if (status.pending_sends === 0 && status.pending_effects === 0) return;
-      assert.ok(Date.now() < deadlineMillis, `the cluster is not idle: ${JSON.stringify(status)}`);
+      if (condition(status)) return;
+      assert.ok(Date.now() < deadlineMillis, `timeout with the status ${JSON.stringify(status)}`);
       await setTimeout(100);
     }
   }
 
-  return { adminUrls: file.admin_urls, rootToken, callGateway, waitUntilIdle };
+  /** Stops a shard gracefully, and waits until its log group knows it. @param {string} name */
+  async function stopNode(name) {
+    process.kill(Number(readFileSync(String(file.nodes.find((node) => node.name === name)?.pid_file), "utf8")));
+    await waitForStatus((status) => status.down_shards?.includes(name));
+  }
+
+  /** @param {string} name */
+  function startNode(name) {
+    execFileSync(UNTAINT, ["cluster", "start-node", "--dir", directory, name]);
+  }
+
+  /** @param {string} path @param {object} [body] makes the call a POST */
+  async function callAdmin(path, body) {
+    const headers = { Authorization: `Bearer ${rootToken}` };
+    const response = await fetch(
+      `${file.admin_urls[0]}/v1${path}`,
+      body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers },
+    );
+    assert.ok(response.ok, `${path} got status ${response.status}`);
+    return response.json();
+  }
+
+  return { stopNode, startNode, callAdmin, adminUrls: file.admin_urls, rootToken, callGateway, waitUntilIdle };
 }

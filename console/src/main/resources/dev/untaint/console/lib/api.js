@@ -27,11 +27,11 @@ export class ApiError extends Error {
 /**
  * Returns a successful response, whose body is still unread. A refusal of the session's token ends the session.
  * @param {string} target
- * @param {{method?: string, body?: object, signal?: AbortSignal, token?: string}} [options]
+ * @param {{method?: string, body?: object, signal?: AbortSignal, token?: string, timeoutMillis?: number}} [options]
  */
-export async function sendRequest(target, { method = "GET", body, signal, token } = {}) {
+export async function sendRequest(target, { method = "GET", body, signal, token, timeoutMillis } = {}) {
   const timeout = new AbortController();
-  const timer = setTimeout(() => timeout.abort(), RESPONSE_TIMEOUT_MILLIS);
+  const timer = setTimeout(() => timeout.abort(), timeoutMillis ?? RESPONSE_TIMEOUT_MILLIS);
   const response = await fetch(`v1${target}`, {
     method,
     headers: { Authorization: `Bearer ${token ?? getToken()}`, "Content-Type": "application/json" },

@@ -43,12 +43,13 @@ export function renderTokensPage({ signal, isOperator }) {
   const result = createElement("div", { class: "stack" });
   /** @param {Record<string, string>} values */
   async function createToken(values) {
-    const { token } = await postJson("/tokens", values);
+    replaceContent(result, null);
+    const { name, role, token } = await postJson("/tokens", values);
     replaceContent(
       result,
       createNotice(
         "success",
-        "Copy the token now. It is shown only once: ",
+        `Copy the token now. It is shown only once, and belongs to the ${role} ${name}: `,
         createElement("code", { class: "secret" }, token),
       ),
     );

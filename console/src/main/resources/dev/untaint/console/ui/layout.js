@@ -81,3 +81,8 @@ export function createDescriptionList(style, entries) {
     .map(([label, value]) => createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
   return createElement("dl", { class: style }, items);
 }
+
+/** Returns a warning if the server says that a list may lack rows. @param {string} consequence @param {Partial<Api.Gaps> | null} gaps */
+export function renderGaps(consequence, gaps) {
+  return gaps?.incomplete && createNotice("warning", `${consequence}: ${gaps.incomplete_reasons?.join("; ")}.`);
+}

@@ -6,17 +6,18 @@ import { createAsyncView, createSlot } from "./async-view.js";
 import { createElement } from "./dom.js";
 import { createExportButtons } from "./export.js";
 import { createButton, createFields, createForm } from "./forms.js";
-import { createToolbar, renderError } from "./layout.js";
+import { createToolbar, renderError, renderGaps } from "./layout.js";
 import { createTable } from "./table.js";
 import { formatCount, formatQuantity } from "./text.js";
 
 /**
  * @template Row
- * @typedef {{path: string, columns: Column<Row>[], emptyText: string, load?: typeof loadPage}} ListOptions
+ * @typedef {{path: string, columns: Column<Row>[], emptyText: string, load?: typeof loadPage,
+ *   onPage?: (page: Api.Page<Row>) => void}} ListOptions
  */
 
 /** @template Row @param {AbortSignal} signal @param {ListOptions<Row>} options @param {Query} query */
-export function createPagedList(signal, { path, columns, emptyText, load = loadPage }, query) {
+export function createPagedList(signal, { path, columns, emptyText, load = loadPage, onPage }, query) {
   const slot = createSlot(signal);
   const isFiltered = Object.values(query).some(Boolean);
   /** The start of each page up to the current one. @type {{cursor: string | null, rowIndex: number}[]} */
@@ -41,13 +42,16 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
       createAsyncView(
         pageSignal,
         () => load(path, query, cursor, pageSignal),
-        (page) => renderPage(page, rowIndex),
+        (page) => {
+          onPage?.(page);
+          return [renderGaps("This list is incomplete", page), renderPage(page, rowIndex)];
+        },
       ),
     );
   }
 
   /** @param {Api.Page<Row>} page @param {number} rowIndex */
-  function renderPage({ items, next_cursor: cursor, total }, rowIndex) {
+  function renderPage({ items, next_cursor: cursor, total, incomplete }, rowIndex) {
     const endIndex = rowIndex + items.length;
     nextStart = cursor === null ? null : { cursor, rowIndex: endIndex };
     nextButton.ariaDisabled = String(cursor === null);
@@ -55,6 +59,7 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
     const suffix = knownTotal === null ? "" : ` of ${formatQuantity(knownTotal, "row")}`;
     position.textContent = items.length === 0 ? "" : `${formatCount(rowIndex + 1)}–${formatCount(endIndex)}${suffix}`;
     if (cursor !== null) return createTable(columns, items, "No match so far. Next continues the search.");
+    if (incomplete) return createTable(columns, items, "No such row is known.");
     return createTable(
       columns,
       items,

@@ -83,7 +83,13 @@ final class ReportEndpoints {
         }
         Report.Result<RowFile> rows = report.getRows(list);
         Lists.Page page = rows.value().readPage(cursor, limit, Parameters.createFilter(context, list.getFilters()));
-        Json.respond(context, rows.gaps().annotateJson(page).put("as_of", report.formatCreationTime()));
+        ObjectNode json = rows.gaps().annotateJson(page).put("as_of", report.formatCreationTime());
+        if (list == RepairList.REQUESTS) {
+            json.put(
+                    "default_max_tainted_requests",
+                    ApplyBound.addMargin(rows.value().getRowCount(), null));
+        }
+        Json.respond(context, json);
     }
 
     private void streamList(Context context, RepairList list) throws Exception {

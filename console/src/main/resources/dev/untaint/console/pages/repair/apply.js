@@ -6,25 +6,32 @@ import { createField, createForm } from "../../ui/forms.js";
 import { createCard, createColumns, createLoadingState, createNotice } from "../../ui/layout.js";
 import { formatCount, formatQuantity } from "../../ui/text.js";
 import { createProgressView } from "./progress.js";
-import { countIrreversibleEffects, createReportView } from "./report.js";
+import { countEffects, countIrreversibleEffects, createReportView } from "./report.js";
 
-/** The same defaults as the admin API's. */
-const MARGIN_SHARE = 0.1;
-const MIN_MARGIN_REQUESTS = 100;
+/** @param {Api.ChangeSummary} changes */
+function describeEffects(changes) {
+  const irreversibleCount = countIrreversibleEffects(changes);
+  const unevaluatedCount = countEffects(changes, "not_evaluated");
+  return unevaluatedCount === 0
+    ? `${formatQuantity(irreversibleCount, "effect")} cannot be reversed.`
+    : `Effects known to be irreversible: ${formatCount(irreversibleCount)}. Effects not evaluated: ${formatCount(unevaluatedCount)} (${changes.incomplete_reasons.join("; ")}).`;
+}
 
-/** @param {RepairContext} context @param {Api.RequestSummary} requests @param {Api.ChangeSummary} changes */
-function createApplyForm({ repair, path }, requests, changes) {
-  const defaultBound = requests.total + Math.max(MIN_MARGIN_REQUESTS, Math.ceil(requests.total * MARGIN_SHARE));
+/**
+ * @param {RepairContext} context @param {import("../../lib/review.js").Review} review
+ * @param {Api.RequestSummary} requests @param {Api.ChangeSummary} changes
+ */
+function createApplyForm({ repair, path }, { requestCount: reviewedCount, defaultBound }, requests, changes) {
   /** @param {Record<string, string>} values */
   function confirmApply(values) {
     const bound = Number(values.bound);
     if (bound < requests.total)
-      throw new Error(`The bound must be at least the ${formatQuantity(requests.total, "reviewed request")}.`);
+      throw new Error(`The preview has ${formatQuantity(requests.total, "request")}, which is more than this maximum.`);
     openConfirmation({
       title: `Apply repair ${repair.id}?`,
       description:
         `This undoes ${formatQuantity(requests.total, "request")}, or up to ${formatCount(bound)} with live traffic, and changes about ` +
-        `${formatQuantity(changes.total, "field")}. ${formatQuantity(countIrreversibleEffects(changes), "effect")} cannot be reversed. ` +
+        `${formatQuantity(changes.total, "field")}. ${describeEffects(changes)} ` +
         "A committed repair cannot be cancelled.",
       confirmLabel: "Apply the repair",
       async onConfirm() {
@@ -40,7 +47,7 @@ function createApplyForm({ repair, path }, requests, changes) {
     type: "number",
     value: String(defaultBound),
     isRequired: true,
-    hint: `You reviewed ${formatQuantity(requests.total, "request")}. If live traffic taints more than this maximum, the repair stops before its commit and changes nothing.`,
+    hint: `You reviewed ${formatQuantity(reviewedCount, "request")}. If live traffic taints more than this maximum, the repair stops before its commit and changes nothing.`,
   });
   const form = createForm({
     content,
@@ -50,7 +57,7 @@ function createApplyForm({ repair, path }, requests, changes) {
     onSubmit: confirmApply,
   });
   // With other totals, patchContent replaces the form and its listener.
-  form.dataset.totals = `${requests.total} ${changes.total}`;
+  form.dataset.totals = `${reviewedCount} ${requests.total} ${changes.total} ${describeEffects(changes)}`;
   return form;
 }
 
@@ -59,15 +66,15 @@ export function renderApplyTab(context) {
   const { repair, signal, isOperator } = context;
   if (repair.state !== "planned")
     return createColumns(createProgressView(context), createThroughputView(signal, repair.id));
-  const report = createReportView(context, ({ requests, changes }) =>
+  const report = createReportView(context, ({ requests, changes, committed }, review) =>
     createCard(
       "Apply the plan",
       "The repair runs on the server and becomes visible atomically, while the application serves.",
       !isOperator
         ? createNotice("info", "Applying a plan needs an operator token.")
-        : requests && changes
-          ? createApplyForm(context, requests, changes)
-          : createLoadingState("Computing the preview…"),
+        : review && requests && changes
+          ? createApplyForm(context, review, requests, changes)
+          : createLoadingState(committed ? "The repair has committed…" : "Computing the preview…"),
     ),
   );
   return createColumns(report, createThroughputView(signal, repair.id));

@@ -38,7 +38,15 @@ async function loadCompleteSummary(path, signal) {
   for (;;) {
     /** @type {Api.Summary} */
     const summary = await getJson(`${path}/summary`, {}, signal);
-    if (summary.ready) return new Blob([formatJson(summary)]);
+    if (summary.ready) {
+      const reasons = [summary.requests, summary.changes, summary.exposed].flatMap(
+        (section) => section?.incomplete_reasons ?? [],
+      );
+      return {
+        blob: new Blob([formatJson(summary)]),
+        gaps: { incomplete: reasons.length > 0, incomplete_reasons: [...new Set(reasons)] },
+      };
+    }
     if (summary.error !== null) throw new Error(summary.error);
     await waitMillis(SUMMARY_POLL_MILLIS, signal);
   }
@@ -64,7 +72,7 @@ export function renderExportTab({ repair, path, signal }) {
   const reports = REPORTS.filter((report) => repair.state === "done" || !report.needsDone);
   return createCard(
     "Export",
-    "Lists are complete, as CSV or JSON Lines. Their exports are recorded in the audit log.",
+    "Whole lists, as CSV or JSON Lines. Their exports are recorded in the audit log.",
     createTable(columns, reports, ""),
   );
 }

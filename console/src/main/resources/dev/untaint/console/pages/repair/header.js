@@ -20,13 +20,12 @@ export function describeSelector({ selector }) {
   ];
 }
 
-/** @param {string} id */
-function confirmCancellation(id) {
+/** @param {string} id @param {boolean} isPlanned */ function confirmCancellation(id, isPlanned) {
   openConfirmation({
     title: `Cancel repair ${id}?`,
-    description: "The plan is discarded, and no data changes. Containments stay in force.",
+    description: `The ${isPlanned ? "plan is discarded" : "repair stops before its commit"}, and no data changes. Containments stay in force.`,
     confirmLabel: "Cancel the repair",
-    onConfirm: () => postJson(`/repairs/${id}/cancel`),
+    onConfirm: () => postJson(`/repairs/${id}/cancel`, { only_if_planned: isPlanned }),
   });
 }
 
@@ -34,14 +33,18 @@ function confirmCancellation(id) {
 export function renderHeader(repair, isOperator, tabName) {
   const { id, state, reason } = repair;
   const isCancellable = repair.epoch === null && state !== "cancelled";
+  const cancelButton = createButton("Cancel repair", () => confirmCancellation(id, state === "planned"));
+  // In another state, patchContent replaces the button and its listener.
+  cancelButton.dataset.planned = String(state === "planned");
   const actions = isOperator && [
-    isCancellable && createButton("Cancel repair", () => confirmCancellation(id)),
+    isCancellable && cancelButton,
     state === "planned" &&
       tabName !== "apply" &&
       createLink("Continue to apply", `/repairs/${id}/apply`, {}, "button primary"),
   ];
   const size =
     state !== "cancelled" &&
+    repair.tainted_requests !== null &&
     createElement(
       "span",
       {},

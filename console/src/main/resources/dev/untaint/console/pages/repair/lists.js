@@ -1,5 +1,6 @@
 // The tabs that each show one list of a repair's report.
 
+import { recordReview } from "../../lib/review.js";
 import { createBadge, createCard } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
 import {
@@ -14,7 +15,7 @@ import {
 import { createLink, renderValue } from "../../ui/text.js";
 
 const SERVICE_FILTER = { name: "service", label: "Service" };
-const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible"];
+const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible", "unknown", "not_evaluated"];
 const FINAL_EFFECT_STATUSES = ["cancelled", "compensated", "irreversible", "unknown", "compensation_failed"];
 
 /** @template Row @param {string} path @param {(row: Row) => Query} getQuery @returns {Column<Row>} */
@@ -39,6 +40,12 @@ export function renderRequestsTab(context) {
     path: `${context.path}/requests`,
     columns,
     emptyText: "No request.",
+    onPage: (page) =>
+      recordReview(context.repair, {
+        asOf: String(page.as_of),
+        requestCount: Number(page.total),
+        defaultBound: Number(page.default_max_tainted_requests),
+      }),
   });
   return createCard("Requests", "Marked requests were selected. Tainted ones depended on them. Both are undone.", list);
 }
@@ -90,7 +97,8 @@ export function renderViolationsTab(context) {
     createTextColumn("Rule", "rule"),
     {
       title: "Values",
-      render: ({ service, key }) => createLink("Show changes", `${context.path}/changes`, { service, key }, "label"),
+      render: ({ service, key }) =>
+        key !== null && createLink("Show changes", `${context.path}/changes`, { service, key }, "label"),
     },
   ];
   const list = createFilteredList(context, [SERVICE_FILTER], {

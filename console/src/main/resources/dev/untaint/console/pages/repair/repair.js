@@ -64,8 +64,8 @@ export function renderRepairPage(context) {
   /** @param {Api.Repair} repair */
   function renderStatus(repair) {
     recordRepairState(repair);
-    // The reason changes when an apply stops at its bound, which can happen between two polls.
-    const phase = `${getPhase(repair)} ${repair.reason}`;
+    // The reason changes when an apply stops at its bound, which can happen between two polls. The epoch ends the preview.
+    const phase = `${getPhase(repair)} ${repair.reason} ${repair.epoch}`;
     if (phase !== renderedPhase) {
       renderedPhase = phase;
       slot.show((tabSignal) => renderTab(currentTab, { ...context, signal: tabSignal, repair, path }));

@@ -16,7 +16,7 @@ import {
 } from "../../ui/table.js";
 import { formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
 
-/** @typedef {(scope: object, effectCount: number, subject: string) => Content} CreateSignOffButton */
+/** @typedef {(scope: object, effectCount: number, subject: string, isSigned?: boolean) => Content} CreateSignOffButton */
 
 /** @type {Field[]} */
 const FILTERS = [
@@ -43,10 +43,14 @@ function renderCategories({ total, open, categories }, createSignOffButton) {
     createCountColumn("Open", "open"),
     {
       title: "Sign-off",
-      render: ({ service, type, status, open: openCount }) =>
+      render: ({ service, type, status, open: openCount, total: totalCount }) =>
         openCount === 0
           ? createBadge("done")
-          : createSignOffButton({ service, type, status }, openCount, `${status} ${type} effects of ${service}`),
+          : createSignOffButton(
+              { service, type, status, reviewed_total: totalCount, reviewed_open: openCount },
+              openCount,
+              `${status} ${type} effects of ${service}`,
+            ),
     },
   ];
   return [
@@ -57,7 +61,7 @@ function renderCategories({ total, open, categories }, createSignOffButton) {
   ];
 }
 
-/** @param {NonNullable<Api.WorklistItem["sign_off"]>} signOff */
+/** @param {Api.SignOff} signOff */
 function renderSignOff({ actor, time, note }) {
   return [renderText(note), createElement("div", {}, renderMuted([renderText(actor), ", ", renderTime(time)]))];
 }
@@ -68,16 +72,17 @@ export function renderWorklistTab(context) {
   const slot = createSlot(context.signal);
 
   /** @type {CreateSignOffButton} */
-  function createSignOffButton(scope, effectCount, subject) {
+  function createSignOffButton(scope, effectCount, subject, isSigned = false) {
     const confirmSignOff = () =>
       openConfirmation({
-        title: `Sign off ${formatQuantity(effectCount, "effect")}?`,
+        title: isSigned ? `Add a note to ${subject}?` : `Sign off ${formatQuantity(effectCount, "effect")}?`,
         description: "Your name and note are stored with each effect and in the audit log.",
         fields: [{ name: "note", label: "What was done about it", isRequired: true }],
-        confirmLabel: "Sign off",
+        confirmLabel: isSigned ? "Add the note" : "Sign off",
         style: "primary",
-        onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).then(showWorklist),
+        onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).finally(showWorklist),
       });
+    if (isSigned) return context.isOperator && createButton("Add note", confirmSignOff, { subject: `to ${subject}` });
     return context.isOperator
       ? createButton(effectCount === 1 ? "Sign off" : "Sign off all", confirmSignOff, { subject })
       : createBadge("open");
@@ -88,10 +93,11 @@ export function renderWorklistTab(context) {
     ...EFFECT_COLUMNS,
     {
       title: "Sign-off",
-      render: (item) =>
-        item.sign_off
-          ? renderSignOff(item.sign_off)
-          : createSignOffButton({ effect_ids: [item.effect_id] }, 1, `effect ${item.effect_id}`),
+      render: (item) => [
+        item.sign_off && renderSignOff(item.sign_off),
+        item.later_sign_offs?.map(renderSignOff),
+        createSignOffButton({ effect_ids: [item.effect_id] }, 1, `effect ${item.effect_id}`, item.sign_off !== null),
+      ],
     },
   ];
 
