@@ -20,6 +20,9 @@ final class Ingress {
 
     private static final long MAX_INPUT_BYTES = 64 << 20;
 
+    /** Inputs up to this size have a higher limit, so that a few large requests cannot exclude all others. */
+    private static final int SMALL_INPUT_BYTES = 64 << 10;
+
     private final class ForwardedRequest extends PendingReplies.Entry {
         final int inputBytes;
 
@@ -158,7 +161,7 @@ final class Ingress {
         if (session.isDraining()) {
             onResponse.accept(
                     IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
-        } else if (requestCount >= MAX_REQUESTS || inputBytes >= MAX_INPUT_BYTES) {
+        } else if (requestCount >= MAX_REQUESTS || inputBytes >= getInputLimit(request)) {
             refuse(onResponse, "too many requests in progress");
         } else if (owner.id() == context.info.id() || forwarded != null) {
             // The sender's layout may be newer than this shard's. If it is older, admission redirects the request.
@@ -166,6 +169,10 @@ final class Ingress {
         } else {
             forward(request, owner.id(), onResponse);
         }
+    }
+
+    private static long getInputLimit(IngressRequest request) {
+        return request.input().length <= SMALL_INPUT_BYTES ? MAX_INPUT_BYTES + MAX_INPUT_BYTES / 4 : MAX_INPUT_BYTES;
     }
 
     private void forward(IngressRequest request, int ownerId, Consumer<IngressResponse> onResponse) {

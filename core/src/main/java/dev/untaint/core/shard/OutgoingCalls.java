@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a step's calls, each at most once, and resumes the caller when all have ended. */
 final class OutgoingCalls {
+    private static final long MAX_JOIN_BYTES = 64 << 20;
+
     /** The calls of one step. */
     private static final class Join {
         final Call caller;
@@ -21,6 +23,7 @@ final class OutgoingCalls {
         /** The records of the steps that led to these calls are durable. */
         boolean callerConfirmed;
 
+        long outputBytes;
         int pendingCount;
         /** Early replies. They count for the caller only once it resumes, since no sibling depends on them. */
         int unconfirmedCount;
@@ -274,7 +277,18 @@ final class OutgoingCalls {
     }
 
     private void complete(Join join, int index, CallOutput output) {
-        join.outputs[index] = output;
+        join.outputBytes += output.body().length;
+        if (join.outputBytes <= MAX_JOIN_BYTES) {
+            join.outputs[index] = output;
+        } else if (join.pendingCount == 1) {
+            // All fail, so that the result does not depend on the order of the replies.
+            Arrays.fill(
+                    join.outputs,
+                    CallOutput.createFailure(
+                            Outcome.INVALID_REQUEST,
+                            "the outputs of parallel calls exceed the limit max_join_bytes: " + join.outputBytes + " > "
+                                    + MAX_JOIN_BYTES));
+        }
         if (--join.pendingCount == 0) {
             resumeCaller(join);
         }

@@ -12,6 +12,7 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -172,6 +173,28 @@ class CallsTest extends ShardFixture {
         defineFanOut("nine", "pair", 3);
         assertThat(getOutcome(submit("k", "six"))).isEqualTo(Outcome.OK);
         assertInvalid("k", "nine", "max_calls_per_request");
+    }
+
+    @Test
+    void outputsOfParallelCallsAreLimited() {
+        byte[] output = new byte[1 << 20];
+        service.define("large", _ -> new StepResult.Return(output));
+        defineFanOut("within", "large", 64);
+        defineFanOut("beyond", "large", 65);
+        assertThat(getOutcome(submit("k", "within"))).isEqualTo(Outcome.OK);
+        assertInvalid("k", "beyond", "max_join_bytes");
+    }
+
+    @Test
+    void largeRequestsInProgressLeaveCapacityForSmallOnes() {
+        service.define("query_sleep", _ -> new StepResult.Sleep(600_000), _ -> DONE);
+        var large = new IngressRequest("k", "query_sleep", "", TraceId.NONE, new byte[8 << 20]);
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int index = 0; index < 9; index++) {
+            shard.submit(large, response -> outcomes.add(response.output().outcome()));
+        }
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        assertThat(outcomes).containsExactly(Outcome.OVERLOADED);
     }
 
     private void defineFanOut(String name, String callee, int count) {
