@@ -46,6 +46,11 @@ public final class ServiceClient implements AutoCloseable {
             // HttpClient would send another name, which no containment or selector of this one matches.
             throw new IllegalArgumentException("this client can send only an ASCII principal, but got " + principal);
         }
+        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(principal) || !principal.equals(principal.strip())) {
+            // The JDK's client would replace or trim those characters, so two principals would become one.
+            throw new IllegalArgumentException(
+                    "principal must be ASCII without surrounding spaces, but is '" + principal + "'");
+        }
         ShardInfo owner = topology.findOwner(service, key);
         int shardId = (owner == null ? topology.getShards().getFirst() : owner).id();
         String path =
@@ -55,7 +60,7 @@ public final class ServiceClient implements AutoCloseable {
                 .timeout(CALL_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .header("Untaint-Principal", principal)
-                .POST(BodyPublishers.ofString(body))
+                .POST(BodyPublishers.ofString(UrlPaths.requireUnicode(body)))
                 .build();
         try {
             HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());

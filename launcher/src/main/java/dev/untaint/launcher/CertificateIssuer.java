@@ -6,6 +6,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.config.tls.Credential;
@@ -162,8 +163,10 @@ public final class CertificateIssuer {
                 && certificate.getNotAfter().toInstant().isAfter(now.plus(RENEWAL_PERIOD));
     }
 
+    /** A proxy verifies all servers of a pool against one name, which no DNS server needs to know. */
     private static GeneralNames createHostNames(NodeConfig node) {
-        return new GeneralNames(Stream.of(node.host(), node.getBaseUrl().getHost())
+        String pool = node instanceof ServiceNodeConfig shard ? shard.service() + ".service" : "admin";
+        return new GeneralNames(Stream.of(node.host(), node.getBaseUrl().getHost(), pool + ".untaint.internal")
                 .map(host -> host.replaceAll("[\\[\\]]", ""))
                 .distinct()
                 .map(host ->

@@ -10,6 +10,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -32,6 +33,10 @@ public final class MetricsPage {
         addCounter(
                 "cpu_seconds",
                 ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0);
+    }
+
+    public void addCertificateExpiry(Instant expiry) {
+        addGauge("certificate_expiry_timestamp_seconds", (double) expiry.getEpochSecond());
     }
 
     /** {@code labels} are pairs of name and value. The page adds the suffix {@code _total}. */

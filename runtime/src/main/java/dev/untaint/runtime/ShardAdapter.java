@@ -4,6 +4,7 @@ import dev.untaint.api.ErrorCode;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.tls.CertificateMonitor;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
@@ -23,6 +24,7 @@ import dev.untaint.runtime.http.CallResponse;
 import dev.untaint.runtime.http.IngressBackend;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +33,14 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private final String service;
     private final boolean httpCallsEnabled;
     private final ContextTickets tickets;
+    private final CertificateMonitor certificates;
     private @Nullable Shard shard;
 
     /** Without {@code httpCallsEnabled}, the ingress refuses calls, which would bypass the embedding application. */
     ShardAdapter(ServiceNodeConfig node, NodeHost host, boolean httpCallsEnabled) {
         this.service = node.service();
         this.httpCallsEnabled = httpCallsEnabled;
+        this.certificates = host.getCertificates();
         this.tickets = new ContextTickets(node.shardId(), host.getLoop(), host.getEnvironment(), this::findShard);
     }
 
@@ -90,9 +94,17 @@ final class ShardAdapter implements IngressBackend, TransportListener {
                         response.output(), response.requestId(), response.epoch(), response.underRepair())));
     }
 
+    boolean isReady() {
+        return findReadinessError().isEmpty();
+    }
+
     @Override
-    public boolean isReady() {
-        return shard != null && shard.isServing();
+    public Optional<String> findReadinessError() {
+        return certificates
+                .findError()
+                .or(() -> shard != null && shard.isServing()
+                        ? Optional.empty()
+                        : Optional.of("the shard is recovering, draining or has no lease"));
     }
 
     @Override
@@ -102,7 +114,9 @@ final class ShardAdapter implements IngressBackend, TransportListener {
 
     @Override
     public MetricsPage createMetricsPage() {
-        return ShardMetricsPage.create(shard == null ? null : shard.getMetrics());
+        MetricsPage page = ShardMetricsPage.create(isReady(), shard == null ? null : shard.getMetrics());
+        certificates.findExpiry().ifPresent(page::addCertificateExpiry);
+        return page;
     }
 
     @Override

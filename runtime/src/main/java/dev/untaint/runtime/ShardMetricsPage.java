@@ -11,8 +11,8 @@ final class ShardMetricsPage {
     private ShardMetricsPage() {}
 
     /** {@code metrics} is null while the shard is starting. */
-    static MetricsPage create(@Nullable ShardMetrics metrics) {
-        MetricsPage page = new MetricsPage(metrics != null && metrics.serving());
+    static MetricsPage create(boolean ready, @Nullable ShardMetrics metrics) {
+        MetricsPage page = new MetricsPage(ready);
         if (metrics != null) {
             for (Counter counter : Counter.values()) {
                 page.addCounter(

@@ -3,6 +3,7 @@ package dev.untaint.transport;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ClusterFileWatcher;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.config.tls.CertificateMonitor;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.NodeIds;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public final class NodeHost implements AutoCloseable {
     /** Bounds the delay per hop while the machine is short of CPU; 0 disables pacing. See journal/turn-pacing.md. */
     private static final long MAX_TURN_INTERVAL_MICROS = Long.getLong("untaint.maxTurnIntervalMicros", 3_000);
 
+    private final CertificateMonitor certificates;
     private final ClusterFileWatcher watcher;
     private final NodeEventLoop loop;
     private final BackgroundPool background;
@@ -28,6 +30,7 @@ public final class NodeHost implements AutoCloseable {
     /** Creates the host of {@code node}, which follows changes of addresses in {@code clusterFile}. */
     public NodeHost(Path clusterFile, NodeConfig node, int backgroundParallelism) {
         boolean isLogNode = NodeIds.isLogNode(node.getNodeId());
+        certificates = new CertificateMonitor(ClusterFile.read(clusterFile), node.name());
         watcher = ClusterFileWatcher.start(clusterFile, changed -> {});
         // A log node is not paced: each link of a taint chain that crosses groups would pay the delay.
         loop = new NodeEventLoop(node.name(), isLogNode ? 0 : MAX_TURN_INTERVAL_MICROS);
@@ -38,6 +41,10 @@ public final class NodeHost implements AutoCloseable {
 
     public ClusterFile getClusterFile() {
         return watcher.getCurrent();
+    }
+
+    public CertificateMonitor getCertificates() {
+        return certificates;
     }
 
     public NodeEventLoop getLoop() {

@@ -78,7 +78,7 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return delegate.register(handle);
+        return new PersistentRegistration(delegate.register(handle));
     }
 
     @Override

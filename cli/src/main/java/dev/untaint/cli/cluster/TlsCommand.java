@@ -25,6 +25,9 @@ public final class TlsCommand {
                 ClusterDirectory.open(directory.path).readClusterFile(), Instant.now());
         PrintWriter out = command.commandLine().getOut();
         files.forEach(file -> out.println("Wrote " + file));
-        out.println(files.isEmpty() ? "All certificates are current." : "A node reads its certificate at start-up.");
+        out.println(
+                files.isEmpty()
+                        ? "All certificates are current."
+                        : "A running node uses its new file for each new connection.");
     }
 }

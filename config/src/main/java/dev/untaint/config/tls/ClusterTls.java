@@ -11,8 +11,11 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The TLS files of a cluster, and the contexts for each kind of connection. Immutable. The files are read when a
- * context is created, and a missing or invalid one throws {@link InvalidConfigException}.
+ * context is created, and a missing or invalid one throws {@link InvalidConfigException}. A context reads them again
+ * for its first connection after a change.
  *
  * <p>A certificate's subject is the name of its node or gateway. Nodes identify each other by that, and HTTPS clients
  * by the host.
@@ -82,7 +86,8 @@ public final class ClusterTls {
 
     /** Returns a context that presents the certificate of {@code nodeName}, and accepts those of {@code trusted}. */
     public SSLContext createNodeContext(String nodeName, Authority... trusted) {
-        return createContext(readCredential(getNodeFile(nodeName), nodeName), trusted);
+        return watchContext(
+                List.of(getNodeFile(nodeName)), () -> readCredential(getNodeFile(nodeName), nodeName), trusted);
     }
 
     /** Returns a context that accepts only log nodes as servers. The client authenticates with a token. */
@@ -92,16 +97,46 @@ public final class ClusterTls {
 
     /** Returns a context for calling services, as the first trusted gateway whose key is on this machine, if any. */
     public SSLContext createIngressClientContext() {
-        Credential gateway = gateways.stream()
+        return gateways.stream()
                 .filter(name -> Files.exists(getGatewayFile(name)))
                 .findFirst()
-                .map(name -> readCredential(getGatewayFile(name), name))
-                .orElse(null);
-        return createContext(gateway, Authority.SERVICE);
+                .map(name -> watchContext(
+                        List.of(getGatewayFile(name)),
+                        () -> readCredential(getGatewayFile(name), name),
+                        Authority.SERVICE))
+                .orElseGet(() -> createContext(null, Authority.SERVICE));
     }
 
     /** Returns a context that presents {@code credential}, if any, and accepts the certificates of {@code trusted}. */
     public SSLContext createContext(@Nullable Credential credential, Authority... trusted) {
+        return watchContext(List.of(), () -> credential, trusted);
+    }
+
+    /** Follows the earliest expiry among the certificates that {@code nodeName} needs to connect to other nodes. */
+    Supplier<Instant> watchExpiry(String nodeName) {
+        Path file = getNodeFile(nodeName);
+        Path logAuthority = getCertificateFile(Authority.LOG);
+        Path serviceAuthority = getCertificateFile(Authority.SERVICE);
+        return new ReloadingValue<>(
+                List.of(file, logAuthority, serviceAuthority),
+                () -> Stream.of(
+                                readCredential(file, nodeName).certificate(),
+                                Credential.readCertificate(logAuthority),
+                                Credential.readCertificate(serviceAuthority))
+                        .map(certificate -> certificate.getNotAfter().toInstant())
+                        .min(Comparator.naturalOrder())
+                        .orElseThrow());
+    }
+
+    private SSLContext watchContext(
+            List<Path> credentialFiles, Supplier<@Nullable Credential> credential, Authority... trusted) {
+        List<Path> files = Stream.concat(
+                        credentialFiles.stream(), Stream.of(trusted).map(this::getCertificateFile))
+                .toList();
+        return new DelegatingSslContext(new ReloadingValue<>(files, () -> loadContext(credential.get(), trusted)));
+    }
+
+    private SSLContext loadContext(@Nullable Credential credential, Authority... trusted) {
         try {
             KeyStore keys = createEmptyStore();
             if (credential != null) {
@@ -137,6 +172,8 @@ public final class ClusterTls {
         require(subject.equals(getSubject(name)), "%s has the subject %s, expected CN=%s", file, subject, name);
         Instant expiry = credential.certificate().getNotAfter().toInstant();
         require(expiry.isAfter(Instant.now()), "%s expired at %s; 'untaint tls create' renews it", file, expiry);
+        Instant start = credential.certificate().getNotBefore().toInstant();
+        require(!start.isAfter(Instant.now()), "%s is not valid before %s", file, start);
         return credential;
     }
 }

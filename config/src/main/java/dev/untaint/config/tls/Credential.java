@@ -32,7 +32,7 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
             PrivateKey key = KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
                     .generatePrivate(new PKCS8EncodedKeySpec(readBlock(file, "PRIVATE KEY")));
             return new Credential(key, certificate);
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidConfigException("cannot read the private key in " + file + ": " + e, e);
         }
     }
@@ -41,7 +41,7 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
         try {
             return (X509Certificate) CertificateFactory.getInstance("X.509")
                     .generateCertificate(new ByteArrayInputStream(readBlock(file, "CERTIFICATE")));
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidConfigException(
                     "cannot read the certificate in %s (%s); 'untaint tls create' writes it"
                             .formatted(file, e.getClass().getSimpleName()),

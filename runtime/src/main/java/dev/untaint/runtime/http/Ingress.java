@@ -48,10 +48,9 @@ public final class Ingress implements RequestHandler {
         return switch (isRead ? path : "") {
             case "/health/live" -> Responses.createOk("{\"status\":\"live\"}");
             case "/health/ready" ->
-                backend.isReady()
-                        ? Responses.createOk("{\"status\":\"ready\"}")
-                        : Responses.createError(
-                                ErrorCode.UNAVAILABLE, "the shard is recovering, draining or has no lease");
+                backend.findReadinessError()
+                        .map(error -> Responses.createError(ErrorCode.UNAVAILABLE, error))
+                        .orElseGet(() -> Responses.createOk("{\"status\":\"ready\"}"));
             case "/metrics" -> createMetricsResponse();
             case "/v1/counters" ->
                 Responses.createOk("{\"calls\":" + backend.getCallCount() + ",\"cpu_nanos\":" + getCpuNanos() + "}");

@@ -1,6 +1,7 @@
 package dev.untaint.runtime.http;
 
 import dev.untaint.metrics.MetricsPage;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What the {@link Ingress} needs of its shard. Every method is called on the event loop. */
@@ -12,8 +13,8 @@ public interface IngressBackend {
      */
     void submit(CallRequest request, Consumer<CallResponse> respond);
 
-    /** Returns whether the shard can answer requests now. */
-    boolean isReady();
+    /** Returns why the shard cannot serve requests now, or empty if it is ready. */
+    Optional<String> findReadinessError();
 
     /** Returns how many handler invocations have started in this process. */
     long getCallCount();

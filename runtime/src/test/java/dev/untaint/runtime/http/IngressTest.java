@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -60,8 +61,8 @@ class IngressTest implements IngressBackend {
     }
 
     @Override
-    public boolean isReady() {
-        return ready;
+    public Optional<String> findReadinessError() {
+        return ready ? Optional.empty() : Optional.of("recovering");
     }
 
     @Override
@@ -174,6 +175,25 @@ class IngressTest implements IngressBackend {
         try (Socket unused = connect()) {
             unused.shutdownOutput();
             assertThat(unused.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void writesLargeResponsesAfterAHalfClose() throws IOException {
+        server.close();
+        server = startServer(HttpLimits.create(100, MAX_BODY_BYTES));
+        try (Socket socket = connect()) {
+            write(
+                    socket,
+                    formatPost("/v1/s/k/defer", "", "1")
+                            + formatPost("/v1/s/k/large", "", "").repeat(2));
+            socket.shutdownOutput();
+            exchange(HEALTH_CHECK);
+            await().until(() -> !deferredResponses.isEmpty());
+            loop.run(deferredResponses.getFirst());
+
+            assertThat(readResponse(socket)).endsWith("1");
+            assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(2 * LARGE_OUTPUT_BYTES);
         }
     }
 

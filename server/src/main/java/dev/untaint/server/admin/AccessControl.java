@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ final class AccessControl {
 
     /** Only nodes, which have the root token, make the calls under this path. */
     static final String INTERNAL_PATH = "/v1/internal/";
+
+    /** RFC 9110, 11.4. */
+    private static final Pattern SCHEME_FORMAT = Pattern.compile("^(?i)bearer +");
 
     private static final String IDENTITY_PATH = "/v1/identity";
     private static final String IDENTITY_ATTRIBUTE = "identity";
@@ -121,7 +125,8 @@ final class AccessControl {
         }
     }
 
-    private @Nullable Identity findIdentity(Context context, String authorization) throws IOException {
+    private @Nullable Identity findIdentity(Context context, String header) throws IOException {
+        String authorization = SCHEME_FORMAT.matcher(header).replaceFirst(SCHEME);
         if (MessageDigest.isEqual(
                 authorization.getBytes(StandardCharsets.UTF_8),
                 leaders.getRootAuthorization().getBytes(StandardCharsets.UTF_8))) {

@@ -1,6 +1,7 @@
 package dev.untaint.testkit.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.api.Application;
@@ -28,10 +29,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,7 +155,7 @@ class IngressAuthenticationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"unknown, 401", "exception, 503", "newline, 503", "timeout, 503"})
+    @CsvSource({"unknown, 401", "exception, 503", "newline, 503", "surrogate, 503", "timeout, 503"})
     void refusesACallThatTheAuthenticatorDoesNotAccept(String token, int expectedStatus) throws Exception {
         HttpResponse<String> response = call(client, "open/k/write", TOKEN, token);
 
@@ -161,17 +167,54 @@ class IngressAuthenticationTest {
     @Test
     void boundsTheRunningAuthentications() throws Exception {
         InetSocketAddress address = cluster.getClusterFile().getNode("open-1").getHttpAddress();
-        String request = "POST /v1/open/k/write HTTP/1.1\r\nAuthorization: blocked\r\nContent-Length: 0\r\n";
-        byte[] requests = ((request + "\r\n").repeat(1_024) + request + "Connection: close\r\n\r\n")
+        byte[] request = "POST /v1/open/k/write HTTP/1.1\r\nAuthorization: blocked\r\nConnection: close\r\n\r\n"
                 .getBytes(StandardCharsets.US_ASCII);
         SSLContext tls = getTls().createContext(null, Authority.SERVICE);
-        try (Socket socket = TestPeer.openSocket(tls, address.getHostString(), address.getPort())) {
-            socket.getOutputStream().write(requests);
+        List<Socket> sockets = new CopyOnWriteArrayList<>();
+        try {
+            try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+                Callable<Boolean> send = () -> {
+                    Socket socket = TestPeer.openSocket(tls, address.getHostString(), address.getPort());
+                    socket.getOutputStream().write(request);
+                    return sockets.add(socket);
+                };
+                threads.invokeAll(Collections.nCopies(1_025, send));
+            }
+            assertThat(sockets).hasSize(1_025);
+            StringBuilder responses = new StringBuilder();
+            for (Socket socket : sockets) {
+                responses.append(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII));
+            }
 
-            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
-                    .containsOnlyOnce("HTTP/1.1 429");
+            assertThat(responses).containsOnlyOnce("HTTP/1.1 429");
         } finally {
             BLOCKED_PRINCIPAL.complete(null);
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void respondsAfterTheClientHasClosedItsOutput() throws IOException {
+        InetSocketAddress address = cluster.getClusterFile().getNode("closed-0").getHttpAddress();
+        String request = "POST /v1/closed/k/write HTTP/1.1\r\nContent-Length: 1\r\n\r\n1";
+        try (Socket socket = TestPeer.openSocket(
+                getTls().createIngressClientContext(), address.getHostString(), address.getPort())) {
+            socket.getOutputStream().write(request.repeat(3).getBytes(StandardCharsets.US_ASCII));
+            socket.shutdownOutput();
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                    .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void theClientRefusesNamesThatItWouldSendChanged() {
+        for (List<String> names : List.of(List.of("zoë", "k"), List.of("alice ", "k"), List.of("alice", "k\ud800"))) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(
+                            () -> cluster.getServiceClient().call(names.get(0), "closed", names.get(1), "write", 1));
         }
     }
 
@@ -219,6 +262,7 @@ class IngressAuthenticationTest {
         return switch (String.valueOf(headers.get("authorization"))) {
             case "user" -> "zoë-ключ";
             case "newline" -> "user\r\nadmin";
+            case "surrogate" -> "user\ud800";
             case "exception" -> throw new IOException("internal detail");
             case "blocked" -> BLOCKED_PRINCIPAL.join();
             case "timeout" -> new CompletableFuture<String>().get();
