@@ -131,7 +131,7 @@ class ContainAndResubmitTest {
         }
         call("user", "k0", GET_RATE, Map.of("op", "get", "field", "limit"), createSet("limit", 1), count)
                 .requireSuccess();
-        call("owner", "k0", createSet("last", -1), createSet("limit", -1)).requireSuccess();
+        call("owner", "k0", createSet("limit", -1)).requireSuccess();
         waitUntil(() -> countReceipts() == REQUEST_COUNT);
         String repairId = planRepair("forger");
         assertThat(run("repair", "resubmit", repairId).requireFailure()).contains("not done");
@@ -152,9 +152,8 @@ class ContainAndResubmitTest {
                 .containsPattern("skipped: marked +3\n")
                 .containsPattern("skipped: parent_undone +120\n")
                 .containsPattern("skipped: write_conflict +1\n")
-                .containsPattern("withheld: superseded_write +40\n")
                 .containsPattern("withheld: unchanged_effect +120\n");
-        assertThat(readFields("s0", "k0").toString()).isEqualTo("{\"count\":40,\"last\":-1,\"limit\":-1}");
+        assertThat(readFields("s0", "k0").toString()).isEqualTo("{\"count\":40,\"last\":117,\"limit\":-1}");
         assertThat(readFields("s0", "k2").toString()).isEqualTo("{\"count\":40,\"last\":119}");
         assertThat(readFields("s1", "total").path("count").asInt()).isEqualTo(REQUEST_COUNT);
         assertThat(countReceipts()).isEqualTo(REQUEST_COUNT);
@@ -185,13 +184,12 @@ class ContainAndResubmitTest {
                 .requireSuccess();
         String repairId = planRepair("burglar");
         run("repair", "apply", repairId).requireSuccess();
-        call("owner", "m", Map.of("op", "set", "field", "count", "value", "not an integer"))
-                .requireSuccess();
+        call("owner", "m", createAdd("count", Long.MAX_VALUE)).requireSuccess();
         Path failedIds = directory.resolve("failed.txt");
         assertThat(run("repair", "resubmit", repairId, "--failed-ids", failedIds)
                         .out())
                 .contains("failed: handler_failed");
-        call("owner", "m", createSet("count", 10)).requireSuccess();
+        call("owner", "m", createAdd("count", 10 - Long.MAX_VALUE)).requireSuccess();
 
         String retryId =
                 runForJson("repair", "plan", "--ids-file", failedIds).path("id").asString();
@@ -200,6 +198,50 @@ class ContainAndResubmitTest {
 
         assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);
         assertThat(readFields("s1", "m").path("count").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void listsEachRequestOnceWithItsLastResult() throws Exception {
+        call("swindler", "n", createSet("rate", 99)).requireSuccess();
+        call("suspect", "n", GET_RATE, createAdd("refunds", 1)).requireSuccess();
+        call(
+                        "user",
+                        "n",
+                        GET_RATE,
+                        Map.of("op", "send", "service", "s0", "key", "full", "ops", List.of(createAdd("count", 1))))
+                .requireSuccess();
+        waitUntil(() -> readFields("s0", "full").has("count"));
+        String repairId = planRepair("swindler");
+        run("repair", "apply", repairId).requireSuccess();
+        call("owner", "full", createAdd("count", Long.MAX_VALUE)).requireSuccess();
+        run("contain", "--principal", "suspect").requireSuccess();
+
+        CommandResult contained = run("repair", "resubmit", repairId);
+        run("contain", "--principal", "suspect", "--lift").requireSuccess();
+        CommandResult repeated = run("repair", "resubmit", repairId);
+
+        assertThat(contained.exitStatus()).isEqualTo(3);
+        assertThat(contained.out()).containsPattern("skipped: principal_contained +1\n");
+        assertThat(repeated.exitStatus()).isEqualTo(3);
+        assertThat(admin.getList(AdminClient.getResubmissionPath(repairId) + "/requests"))
+                .extracting(row ->
+                        row.path("status").asString() + " " + row.path("reason").asString(""))
+                .containsExactlyInAnyOrder("skipped marked", "completed ", "failed descendant_failed");
+        assertThat(readFields("s0", "n").toString()).isEqualTo("{\"refunds\":1}");
+    }
+
+    @Test
+    void exitsWithFollowUpStatusForASkippedOriginalThatFailed() throws Exception {
+        call("vandal", "v", createSet("rate", 99)).requireSuccess();
+        assertThat(call("user", "v", createAdd("rate", Long.MAX_VALUE)).status())
+                .isEqualTo(422);
+        String repairId = planRepair("vandal");
+        run("repair", "apply", repairId).requireSuccess();
+
+        CommandResult result = run("repair", "resubmit", repairId);
+
+        assertThat(result.exitStatus()).isEqualTo(3);
+        assertThat(result.out()).containsPattern("s0 +v +skipped: original_failed");
     }
 
     /** Returns -1 while the worklist is being computed. */
@@ -272,6 +314,10 @@ class ContainAndResubmitTest {
 
     private static Map<String, ?> createSet(String field, int value) {
         return Map.of("op", "set", "field", field, "value", value);
+    }
+
+    private static Map<String, ?> createAdd(String field, long delta) {
+        return Map.of("op", "add", "field", field, "delta", delta);
     }
 
     private static Map<String, ?> createEmail(String payload) {

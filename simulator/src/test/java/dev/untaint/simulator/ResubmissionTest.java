@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
@@ -23,6 +24,7 @@ import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +49,8 @@ class ResubmissionTest {
 
         scenario.assertPromisesHold();
         assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
-        assertThat(listWithheld()).containsExactly(WithheldKind.SUPERSEDED_WRITE);
+        assertThat(listWithheld()).containsExactly(WithheldKind.CONFLICTING_WRITE);
+        assertThat(getResult(0).failed()).isEqualTo(1);
     }
 
     @Test
@@ -159,7 +162,7 @@ class ResubmissionTest {
         scenario.waitUntil(
                 "its steps are undone",
                 () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
-        administrator.submitAfter(0, new MetadataCommand.Resubmit(2, 100, true));
+        administrator.submitAfter(0, new MetadataCommand.Resubmit(2, 100, true, true));
 
         scenario.assertPromisesHold();
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
@@ -167,13 +170,26 @@ class ResubmissionTest {
     }
 
     @Test
+    void countsARequestAsFailedIfItsChildFails() {
+        scenario.runCommand(
+                USER, A, GET, new Instruction.Sleep(1_000), new Instruction.Send(Program.createCommand(B, add(1)), 0));
+        scenario.runFor(500);
+        startRepairAndResubmission();
+        scenario.runCommand(USER, B, set(7));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(7));
+        assertThat(getResult(0).failed()).isEqualTo(1);
+    }
+
+    @Test
     void keepsToTheRateOverSeveralPages() {
         for (int count = 0; count < 600; count++) {
-            scenario.runCommand(USER, A, GET, new Instruction.Add("count", 1));
+            scenario.runCommand(USER, new ServiceKey("s0", "k" + count), call(Program.createQuery(A, GET)), add(1));
         }
         startRepairAndResubmission();
         scenario.runFor(2_000);
-        assertThat(listStartedCounts().getLast()).isBetween(20L, 220L);
+        assertThat(countStartedRequests()).isBetween(20L, 220L);
 
         scenario.assertPromisesHold();
         assertThat(getResult(0).completed()).isEqualTo(600);
@@ -183,13 +199,13 @@ class ResubmissionTest {
         scenario.startRepair();
         scenario.waitForDone();
         scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
-        scenario.waitUntil("a request is resubmitted", () -> listStartedCounts().contains(1L));
+        scenario.waitUntil("a request is resubmitted", () -> countStartedRequests() > 0);
     }
 
-    private List<Long> listStartedCounts() {
-        return scenario.listDurableRecords(A, StreamRecord.Resubmitted.class).stream()
-                .map(record -> record.progress().started())
-                .toList();
+    private long countStartedRequests() {
+        return scenario.listDurableRecords(A, StreamRecord.Step.class).stream()
+                .filter(step -> step.callPath().equals(Rerun.SENDER_PATH))
+                .count();
     }
 
     private List<WithheldKind> listWithheld() {

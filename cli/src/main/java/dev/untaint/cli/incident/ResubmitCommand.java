@@ -32,23 +32,16 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "resubmit",
         description = {
-            "Runs the undone, unmarked requests of resubmittable handlers again, exactly once.",
-            "Exits with status 3 if a request failed, met a write conflict or changed an effect."
+            "Runs the undone honest requests of resubmittable handlers again, once and in their original order.",
+            "Repeating it runs the skipped requests that can run by then.",
+            "Exits with status 3 if an honest request was skipped or failed, or an effect went on the worklist."
         })
 final class ResubmitCommand implements Callable<Integer> {
-    private static final int MAX_LISTED_ROWS = 20;
+    private static final int MAX_ROWS_PER_RESULT = 20;
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
-    /** The statuses, reasons and kinds that leave an honest request's work undone. */
-    private static final Set<String> FOLLOW_UP_NAMES = Set.of(
-            "failed",
-            "write_conflict",
-            "principal_contained",
-            "history_expired",
-            "too_large",
-            "changed_effect",
-            "compensated_effect",
-            "conflicting_write");
+    /** The statuses, reasons and kinds that leave no honest request's work undone. */
+    private static final Set<String> SETTLED_NAMES = Set.of("completed", "marked", "parent_undone", "unchanged_effect");
 
     @Spec
     CommandSpec command;
@@ -106,8 +99,19 @@ final class ResubmitCommand implements Callable<Integer> {
             if (!options.json) {
                 printSummary(out, status);
             }
-            return followUpCount > 0 ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
+            return followUpCount > 0 || countUnlistedRequests(status) > 0
+                    ? ConnectionOptions.EXIT_FOLLOW_UP
+                    : ExitCode.OK;
         }
+    }
+
+    private static long countUnlistedRequests(JsonNode status) {
+        long listedCount = status.path("completed").asLong()
+                + status.path("failed").asLong()
+                + status.path("skipped").asLong();
+        return status.path("state").asString().equals("done")
+                ? status.path("undone_requests").asLong() - listedCount
+                : 0;
     }
 
     private Map<String, Object> createBody() {
@@ -161,13 +165,15 @@ final class ResubmitCommand implements Callable<Integer> {
         if (failedIdsFile != null && names.contains("failed")) {
             failedIds.add(row.path("request_id").asString());
         }
-        counts.merge(result, 1L, Long::sum);
-        if (names.stream().anyMatch(FOLLOW_UP_NAMES::contains) && ++followUpCount <= MAX_LISTED_ROWS) {
+        long count = counts.merge(result, 1L, Long::sum);
+        boolean needsFollowUp = names.stream().noneMatch(SETTLED_NAMES::contains);
+        followUpCount += needsFollowUp ? 1 : 0;
+        if (needsFollowUp && count <= MAX_ROWS_PER_RESULT) {
             followUps.addRow(
                     row.path("original_request_id").asString(),
                     row.path("request_id").asString(""),
-                    row.path("service").asString(),
-                    row.path("key").asString(),
+                    row.path("service").asString(""),
+                    row.path("key").asString(""),
                     result);
         }
     }
@@ -185,6 +191,14 @@ final class ResubmitCommand implements Callable<Integer> {
                     "%nTo follow up (%,d of %,d; --status --json lists every request):%n",
                     followUps.getRowCount(), followUpCount);
             followUps.print(out);
+        }
+        if (countUnlistedRequests(status) > 0) {
+            out.printf(
+                    "%n%,d undone requests have no result. Repeat this command without --status.%n",
+                    countUnlistedRequests(status));
+        }
+        if (counts.containsKey("skipped: principal_contained") || counts.containsKey("skipped: dependency_pending")) {
+            out.printf("%nRepeat this command once containments are lifted and delayed child requests have run.%n");
         }
         if (status.path("failed").asLong() > 0) {
             out.printf("%nA failed request may have committed some steps. To undo them, see --failed-ids.%n");

@@ -108,9 +108,16 @@ public sealed interface MetadataCommand {
     @Tag(42)
     record RecordUntraced(long containmentId, String problem) implements PolicyCommand {}
 
-    /** Starts a resubmission, or changes its rate. Only the first command decides {@code retryFailed}. */
+    /**
+     * Starts a resubmission, or changes the rate of a running one. With {@code repeatsIfDone}, a finished one starts
+     * again for the requests that it skipped.
+     */
     @Tag(43)
-    record Resubmit(long repairId, int requestsPerSecond, boolean retryFailed) implements PolicyCommand {}
+    record Resubmit(
+            long repairId,
+            int requestsPerSecond,
+            boolean retryFailed,
+            @Since(4) boolean repeatsIfDone) implements PolicyCommand {}
 
     @Tag(44)
     record FinishResubmission(long repairId, ResubmissionProgress total) implements PolicyCommand {}

@@ -131,8 +131,9 @@ public final class PolicyControl {
         ResubmissionProgress total = streamReports()
                 .map(PolicyReport::resubmission)
                 .filter(progress -> progress.epoch() == resubmission.epoch())
-                .reduce(ResubmissionProgress.createEmpty(resubmission.epoch()), ResubmissionProgress::addCounts);
-        return new ResubmissionStatus(resubmission, total, describeWaits(PolicyReport::resubmittingShards));
+                .findFirst()
+                .orElse(ResubmissionProgress.createEmpty(resubmission.epoch()));
+        return new ResubmissionStatus(resubmission, total, describeWaits(PolicyReport::resubmissionWaits));
     }
 
     /** Names the groups that have not saved the policy, and the shards that the others list. */

@@ -114,20 +114,21 @@ public final class PolicyState {
         }
         Resubmission current = resubmissions.get(id);
         Resubmission running = findRunning();
-        if (current == null && running != null) {
+        boolean starts = current == null || (current.result() != null && resubmit.repeatsIfDone());
+        if (starts && running != null) {
             return new Conflict("the resubmission of repair " + running.repairId() + " is still running");
         }
-        if (current == null && handingOver) {
+        if (starts && handingOver) {
             return new Conflict("a layout change is handing over; try again");
         }
-        if (current == null || current.result() == null) {
+        if (starts || (current != null && current.result() == null)) {
             resubmissions.put(
                     id,
                     new Resubmission(
                             id,
                             done.commit().epoch(),
                             resubmit.requestsPerSecond(),
-                            current == null ? resubmit.retryFailed() : current.retryFailed(),
+                            starts || current == null ? resubmit.retryFailed() : current.retryFailed(),
                             null));
         }
         return new Accepted(id);

@@ -199,7 +199,7 @@ final class GroupLeader {
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
             case ControlMessage.LineageEnvelope envelope -> onLineageMessage(envelope.senderLogId(), envelope.body());
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
-            case ControlMessage.FootprintMessage footprints -> policy.onMessage(senderNodeId, footprints);
+            case ControlMessage.ResubmissionMessage resubmission -> policy.onMessage(senderNodeId, resubmission);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
     }

@@ -2,7 +2,6 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,7 +15,7 @@ final class PolicyParticipant {
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HoldChecks holdChecks;
-    private final ResubmissionPlanner planner;
+    private final ResubmissionParticipant resubmission;
     private final ActivityWatcher activity;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
     private long proposedVersion;
@@ -25,7 +24,7 @@ final class PolicyParticipant {
         this.term = term;
         this.sessions = sessions;
         holdChecks = new HoldChecks(term, runs);
-        planner = new ResubmissionPlanner(term);
+        resubmission = new ResubmissionParticipant(term, sessions);
         activity = new ActivityWatcher(term);
     }
 
@@ -41,13 +40,13 @@ final class PolicyParticipant {
     void onRequest(int shardId, StreamMessage.PolicyRequest request) {
         switch (request) {
             case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
-            case StreamMessage.FetchCandidates fetch -> planner.onFetch(shardId, fetch);
-            case StreamMessage.KeyWritesLookup lookup -> planner.onLookup(shardId, lookup);
+            case StreamMessage.FetchCandidates fetch -> resubmission.onFetch(shardId, fetch);
+            case StreamMessage.KeyWritesLookup lookup -> resubmission.onLookup(shardId, lookup);
         }
     }
 
-    void onMessage(int senderNodeId, ControlMessage.FootprintMessage message) {
-        planner.onMessage(senderNodeId, message);
+    void onMessage(int senderNodeId, ControlMessage.ResubmissionMessage message) {
+        resubmission.onMessage(senderNodeId, message);
     }
 
     void reconcile() {
@@ -62,7 +61,7 @@ final class PolicyParticipant {
             }
         }
         holdChecks.reconcile();
-        planner.reconcile();
+        resubmission.reconcile();
         activity.reconcile(directive.watches());
     }
 
@@ -86,10 +85,7 @@ final class PolicyParticipant {
 
     ControlMessage.PolicyReport createReport() {
         Policy policy = term.state.getPolicy();
-        Policy.ResubmissionOrder order = policy.resubmission();
-        ResubmissionProgress total = ResubmissionProgress.createEmpty(order == null ? 0 : order.epoch());
         List<String> lagging = new ArrayList<>();
-        List<String> resubmitting = new ArrayList<>();
         long worklistEffects = 0;
         for (ShardSession session : sessions) {
             StreamMessage.PolicyStatus status = session.getPolicyStatus();
@@ -99,22 +95,14 @@ final class PolicyParticipant {
                     && (policy.containments().isEmpty() ? stream.mayHoldLease() : !stream.isOffline())) {
                 lagging.add(session.describe());
             }
-            ResubmissionProgress progress = status.resubmission();
-            if (progress == null || progress.epoch() != total.epoch()) {
-                progress = ResubmissionProgress.createEmpty(total.epoch());
-            }
-            total = total.addCounts(progress);
-            if (order != null && stream.getState().endPosition() > 0 && !progress.isDone()) {
-                resubmitting.add(session.describe());
-            }
         }
         return new ControlMessage.PolicyReport(
                 policy.version(),
                 lagging,
                 createHoldReport(),
                 worklistEffects,
-                total,
-                resubmitting,
+                resubmission.getProgress(),
+                resubmission.describeWaits(),
                 activity.listActiveRepairIds());
     }
 }

@@ -11,7 +11,8 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.resubmission.Footprint;
+import dev.untaint.core.resubmission.Answer;
+import dev.untaint.core.resubmission.Question;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -181,7 +182,7 @@ public sealed interface ControlMessage extends Message {
             HoldReport holds,
             long worklistEffects,
             ResubmissionProgress resubmission,
-            List<String> resubmittingShards,
+            List<String> resubmissionWaits,
             List<Long> activeRepairIds) {}
 
     /**
@@ -192,16 +193,16 @@ public sealed interface ControlMessage extends Message {
      */
     record HoldReport(long effectCount, long childCount, List<String> uncountedShards, long oldestMemberMillis) {}
 
-    /** A message between groups that plan a resubmission. */
-    sealed interface FootprintMessage extends ControlMessage {}
+    /** A message between the scheduler of a resubmission and a group. */
+    sealed interface ResubmissionMessage extends ControlMessage {}
 
-    /** Asks what undone requests did in the receiver's streams, for a page of candidates of {@code shardId}. */
+    /** A group answers only if it has at least {@code policyVersion}, and exactly {@code committedEpoch}. */
     @Tag(56)
-    record DescribeRequests(Stamp id, int shardId, int epoch, long[] requestIds) implements FootprintMessage {}
+    record ResubmissionQuestion(Stamp id, long policyVersion, int committedEpoch, Question question)
+            implements ResubmissionMessage {}
 
     @Tag(57)
-    record Footprints(Stamp id, int shardId, List<Footprint> footprints, long expiredBeforeMillis)
-            implements FootprintMessage {}
+    record ResubmissionAnswer(Stamp id, Answer answer) implements ResubmissionMessage {}
 
     /** A message between the leaders of two logs. The metadata group and log group 0 share their node ids. */
     @Tag(124)

@@ -8,7 +8,6 @@ import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
@@ -16,6 +15,7 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.resubmission.Candidate;
 import dev.untaint.core.resubmission.FieldWrites;
+import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -230,14 +230,9 @@ public sealed interface StreamMessage extends Message {
      *
      * @param held absent while the shard cannot count
      * @param worklistEffects the withheld effects that need a sign-off, counted since the shard opened its stream
-     * @param resubmission durable, and present once the shard has made progress with the running one
      */
-    record PolicyStatus(
-            long version,
-            @Nullable HeldCounts held,
-            long worklistEffects,
-            @Nullable ResubmissionProgress resubmission) {
-        public static final PolicyStatus EMPTY = new PolicyStatus(0, null, 0, null);
+    record PolicyStatus(long version, @Nullable HeldCounts held, long worklistEffects) {
+        public static final PolicyStatus EMPTY = new PolicyStatus(0, null, 0);
     }
 
     /** A question that only a {@link Policy} causes. It is repeated until it is answered. */
@@ -257,13 +252,13 @@ public sealed interface StreamMessage extends Message {
     @Tag(25)
     record HoldVerdict(long checkId, long[] taintedRequestIds) implements PolicyReply {}
 
-    /** Asks for the next members of the repair of {@code epoch}, judged by the repairs up to {@code shardEpoch}. */
+    /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
     @Tag(26)
-    record FetchCandidates(long fetchId, int epoch, int shardEpoch, long afterPosition) implements PolicyRequest {}
+    record FetchCandidates(long fetchId, long policyVersion, int shardEpoch, long position, ServiceTraits traits)
+            implements PolicyRequest {}
 
-    /** {@code lastPosition} is {@link ResubmissionProgress#END} on the last page. */
     @Tag(27)
-    record CandidatePage(long fetchId, List<Candidate> candidates, long lastPosition) implements PolicyReply {}
+    record CandidatePage(long fetchId, List<Candidate> candidates) implements PolicyReply {}
 
     /** Asks for the writes to {@code keys}, at least up to {@code position}, that survive in {@code epoch}. */
     @Tag(28)

@@ -17,6 +17,17 @@ public sealed interface ResubmissionResult {
     @Tag(1)
     record Skipped(long originalId, String key, String handler, SkipReason reason) implements ResubmissionResult {}
 
+    /** A descendant of the resubmitted request {@code requestId} has ended. */
+    @Tag(2)
+    record DescendantEnded(
+            long originalId, String key, String handler, long requestId, long descendantId, Outcome outcome)
+            implements ResubmissionResult {
+        /** One that a later repair has dropped belongs to that repair's lists. */
+        public boolean hasFailed() {
+            return outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE;
+        }
+    }
+
     /** The ordinals are part of the format. */
     enum SkipReason {
         MARKED,
@@ -26,6 +37,16 @@ public sealed interface ResubmissionResult {
         WRITE_CONFLICT,
         PRINCIPAL_CONTAINED,
         HISTORY_EXPIRED,
-        TOO_LARGE
+        TOO_LARGE,
+        ORIGINAL_INTERRUPTED,
+        DESCENDANT_MARKED,
+        ORDER_CONFLICT,
+        DEPENDENCY_SKIPPED,
+        DEPENDENCY_PENDING;
+
+        /** Returns whether the request is expected to run when the resubmission is repeated later. */
+        public boolean isTemporary() {
+            return this == PRINCIPAL_CONTAINED || this == DEPENDENCY_PENDING;
+        }
     }
 }

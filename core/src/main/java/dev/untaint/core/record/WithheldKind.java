@@ -5,8 +5,10 @@ public enum WithheldKind {
     UNCHANGED_EFFECT,
     CHANGED_EFFECT,
     COMPENSATED_EFFECT,
+    /** Only data of schema version 3 has this. */
     SUPERSEDED_WRITE,
-    CONFLICTING_WRITE;
+    CONFLICTING_WRITE,
+    NEW_EFFECT;
 
     public boolean isEffect() {
         return this != SUPERSEDED_WRITE && this != CONFLICTING_WRITE;
@@ -14,6 +16,6 @@ public enum WithheldKind {
 
     /** Returns whether a person must decide about the effect. */
     public boolean needsSignOff() {
-        return this == CHANGED_EFFECT || this == COMPENSATED_EFFECT;
+        return this == CHANGED_EFFECT || this == COMPENSATED_EFFECT || this == NEW_EFFECT;
     }
 }

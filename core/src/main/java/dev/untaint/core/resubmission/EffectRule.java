@@ -2,6 +2,7 @@ package dev.untaint.core.resubmission;
 
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.WithheldKind;
 import java.nio.ByteBuffer;
@@ -20,10 +21,10 @@ public final class EffectRule {
     }
 
     /**
-     * Returns null if the effect is to be executed: no effect of its type may have reached the outside world, or the
-     * original emitted this very effect and never attempted it.
+     * Returns null if the effect is to be executed: the original had an emit with this {@link EmitSites site}, and
+     * either no effect of its type may have reached the outside world, or this very effect was never attempted.
      */
-    public static @Nullable WithheldKind classify(Rerun rerun, String service, String type, byte[] payload) {
+    public static @Nullable WithheldKind classify(Rerun rerun, String service, long site, String type, byte[] payload) {
         Rerun.PriorEffect next = describeEffect(service, type, payload, EffectStatus.CANCELLED);
         boolean typeAttempted = false;
         Set<EffectStatus> equalStatuses = new TreeSet<>();
@@ -37,7 +38,10 @@ public final class EffectRule {
         }
         boolean cancelled = equalStatuses.remove(EffectStatus.CANCELLED);
         if (!typeAttempted || (cancelled && equalStatuses.isEmpty())) {
-            return null;
+            // Schema version 3 has neither a sender id nor sites.
+            boolean emitted =
+                    rerun.senderId() == Ids.NONE ? cancelled : rerun.emitSites().contains(site);
+            return emitted ? null : WithheldKind.NEW_EFFECT;
         }
         if (equalStatuses.contains(EffectStatus.COMPENSATED)) {
             return WithheldKind.COMPENSATED_EFFECT;

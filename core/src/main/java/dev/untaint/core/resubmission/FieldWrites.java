@@ -1,29 +1,35 @@
 package dev.untaint.core.resubmission;
 
+import dev.untaint.core.record.Op;
+
 /**
- * The last writes to a field by requests that are not undone. A resubmitted request's write counts where its original's
- * was, so the result does not depend on the order in which resubmitted requests reach the field.
+ * The last write of one kind to a field, among the requests that are not undone. A resubmitted request's write counts
+ * at its original's position and time.
  *
- * @param put the last set or delete
- * @param write the last write of any kind
- * @param liveWrite the last write of a request that was not resubmitted
+ * @param unpositionedMillis the time of the last resubmitted write whose original had no step on the key, or 0
  */
-public record FieldWrites(String field, Moment put, Moment write, Moment liveWrite) {
-    /** A point in a key's history. {@code position} is 0 if only the time is known. */
-    public record Moment(long position, long timeMillis) {
-        static final Moment NEVER = new Moment(0, 0);
-
-        Moment max(Moment other) {
-            return new Moment(Math.max(position, other.position), Math.max(timeMillis, other.timeMillis));
-        }
-
-        /** Within one millisecond the order is unknown, and the answer is true. */
-        boolean isAfter(Moment original) {
-            return original.position > 0 ? position > original.position : timeMillis >= original.timeMillis;
-        }
+public record FieldWrites(String field, String kind, long position, long timeMillis, long unpositionedMillis) {
+    static String getKind(Op.Write write) {
+        return switch (write) {
+            case Op.Put _ -> "put";
+            case Op.Add _ -> "add";
+            case Op.Apply apply -> "apply " + apply.operation();
+        };
     }
 
     FieldWrites merge(FieldWrites other) {
-        return new FieldWrites(field, put.max(other.put), write.max(other.write), liveWrite.max(other.liveWrite));
+        return new FieldWrites(
+                field,
+                kind,
+                Math.max(position, other.position),
+                Math.max(timeMillis, other.timeMillis),
+                Math.max(unpositionedMillis, other.unpositionedMillis));
+    }
+
+    /** {@code originalPosition} is 0 if only the time is known. Within one millisecond, the answer is then true. */
+    boolean isAfter(long originalPosition, long originalMillis) {
+        return originalPosition > 0
+                ? position > originalPosition || unpositionedMillis >= originalMillis
+                : timeMillis >= originalMillis;
     }
 }

@@ -3,23 +3,41 @@ package dev.untaint.core.resubmission;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one undone request did in the streams of one log group.
  *
  * @param sender the request that sent it, if that happened in this group
+ * @param start present if its first step is in this group
+ * @param keyPositions at most {@link #MAX_KEYS}; writes to further keys are ordered by time
  * @param hasConflict running it again would meet a write conflict
- * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are incomplete
+ * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */
 public record Footprint(
         long requestId,
         @Nullable RequestInfo sender,
+        @Nullable Start start,
         long[] childIds,
-        List<Rerun.PriorPosition> writes,
+        List<Rerun.PriorPosition> writePositions,
+        List<Rerun.PriorPosition> keyPositions,
         List<Rerun.PriorEffect> effects,
+        List<Long> emitSites,
         boolean hasConflict,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */
-    public static final int MAX_ENTRIES = 1_024;
+    static final int MAX_ENTRIES = 1_024;
+
+    static final int MAX_KEYS = 256;
+
+    /** {@code delayMillis} is the delay with which a child request was sent. */
+    public record Start(RequestInfo request, long timeMillis, long delayMillis, boolean resubmittable) {}
+
+    static List<Rerun.PriorPosition> listPositions(Map<Long, Long> positionsByTerm, int maxCount) {
+        return positionsByTerm.entrySet().stream()
+                .limit(maxCount)
+                .map(entry -> new Rerun.PriorPosition(entry.getKey(), entry.getValue()))
+                .toList();
+    }
 }

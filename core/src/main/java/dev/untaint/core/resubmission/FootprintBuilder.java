@@ -1,37 +1,45 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.WithheldKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the {@link Footprint} of one request from its records, in offset order. */
 final class FootprintBuilder {
     private final SurvivorHistory history;
+    private final IntFunction<ServiceTraits> traitsByShard;
     private final long requestId;
     private final LongArrayList childIds = new LongArrayList();
     private final Map<Long, Long> positionsByField = new LinkedHashMap<>();
-    private final Set<Rerun.PriorEffect> effects = new LinkedHashSet<>();
-    private final Map<String, ObservedFields> observedByCall = new HashMap<>();
+    private final Map<Long, Long> positionsByKey = new LinkedHashMap<>();
+    private final List<Rerun.PriorEffect> effects;
+    private final Map<String, EmitSites> sitesByCall = new HashMap<>();
+    private final List<Long> emitSites = new ArrayList<>();
     private @Nullable RequestInfo sender;
+    private Footprint.@Nullable Start start;
     private boolean hasConflict;
 
-    FootprintBuilder(SurvivorHistory history, long requestId) {
+    FootprintBuilder(
+            SurvivorHistory history,
+            IntFunction<ServiceTraits> traitsByShard,
+            long requestId,
+            List<Rerun.PriorEffect> effects) {
         this.history = history;
+        this.traitsByShard = traitsByShard;
         this.requestId = requestId;
-        effects.addAll(history.getEffects(requestId));
+        this.effects = List.copyOf(effects);
     }
 
     /** Returns whether there is room for more. */
@@ -39,56 +47,74 @@ final class FootprintBuilder {
         if (stored.record() instanceof StreamRecord.Step step) {
             RequestInfo request = step.request();
             if (request.id() == requestId) {
-                addStep(step, history.getService(stored.shardId()), stored.position());
+                addStep(step, stored.shardId(), stored.position());
             } else {
                 sender = new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId());
             }
         }
-        return countEntries() <= Footprint.MAX_ENTRIES;
+        return !isTooLarge();
     }
 
-    private void addStep(StreamRecord.Step step, String service, long position) {
-        Rerun rerun = step.request().rerun();
-        if (rerun != null && step.input() != null) {
-            // The request was itself resubmitted, and its records lack the effects that it did not repeat.
-            effects.addAll(rerun.effects());
-            rerun.positions().forEach(write -> positionsByField.merge(write.term(), write.position(), Math::min));
+    private void addStep(StreamRecord.Step step, int shardId, long position) {
+        String service = history.getService(shardId);
+        ServiceTraits traits = traitsByShard.apply(shardId);
+        if (step.input() != null) {
+            start = new Footprint.Start(
+                    step.request(),
+                    step.timeMillis(),
+                    Math.max(0, step.childDueMillis() - Ids.getTimeMillis(requestId)),
+                    traits.resubmittableHandlers().contains(step.handler()));
         }
-        ObservedFields observed = observedByCall.computeIfAbsent(step.callPath(), _ -> new ObservedFields());
+        positionsByKey.putIfAbsent(Terms.ofKey(service, step.key()), position);
         for (Op op : step.ops()) {
-            switch (op) {
-                case Op.Write write -> addWrite(service, step, position, write, observed.contains(write.field()));
-                case Op.Send send -> childIds.add(send.childId());
-                case Op.Emit _ -> {}
-                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> observed.addOp(op);
+            if (op instanceof Op.Write write) {
+                addWrite(service, step, position, write, traits);
+            } else if (op instanceof Op.Send send) {
+                childIds.add(send.childId());
+            } else if (op instanceof Op.Emit emit) {
+                emitSites.add(sitesByCall
+                        .computeIfAbsent(
+                                step.callPath(), path -> new EmitSites(service, step.key(), step.handler(), path))
+                        .createNextSite(emit.type()));
             }
         }
     }
 
-    private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, boolean observed) {
-        long first = positionsByField.merge(Terms.ofField(service, step.key(), write.field()), position, Math::min);
+    private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, ServiceTraits traits) {
+        long term = Terms.ofField(service, step.key(), write.field());
+        Rerun rerun = step.request().rerun();
+        long inheritedPosition = rerun == null ? 0 : rerun.findPosition(term);
+        long firstPosition =
+                positionsByField.merge(term, inheritedPosition > 0 ? inheritedPosition : position, Math::min);
+        long timeMillis = rerun == null ? step.timeMillis() : rerun.originalMillis();
         // Reading the key for every write also fills the cache, before a running request has to wait for it.
-        KeyWrites later = history.getKeyWrites(service, step.key());
-        hasConflict |= write instanceof Op.Put
-                && later.classifyPut(new FieldWrites.Moment(first, step.timeMillis()), write.field(), observed)
-                        == WithheldKind.CONFLICTING_WRITE;
+        hasConflict |= history.getKeyWrites(service, step.key()).hasConflict(firstPosition, timeMillis, write, traits);
     }
 
-    private int countEntries() {
-        return childIds.size() + positionsByField.size() + effects.size();
+    private boolean isTooLarge() {
+        return childIds.size() + positionsByField.size() + Math.max(effects.size(), emitSites.size())
+                > Footprint.MAX_ENTRIES;
     }
 
     boolean isEmpty() {
-        return sender == null && countEntries() == 0;
+        return sender == null && positionsByKey.isEmpty() && effects.isEmpty();
     }
 
     Footprint build() {
-        if (countEntries() > Footprint.MAX_ENTRIES) {
-            return new Footprint(requestId, null, new long[0], List.of(), List.of(), false, true);
+        if (isTooLarge()) {
+            return new Footprint(
+                    requestId, null, null, new long[0], List.of(), List.of(), List.of(), List.of(), false, true);
         }
-        List<Rerun.PriorPosition> writes = new ArrayList<>();
-        positionsByField.forEach((fieldTerm, position) -> writes.add(new Rerun.PriorPosition(fieldTerm, position)));
         return new Footprint(
-                requestId, sender, childIds.toLongArray(), writes, List.copyOf(effects), hasConflict, false);
+                requestId,
+                sender,
+                start,
+                childIds.toLongArray(),
+                Footprint.listPositions(positionsByField, Footprint.MAX_ENTRIES),
+                Footprint.listPositions(positionsByKey, Footprint.MAX_KEYS),
+                effects,
+                emitSites,
+                hasConflict,
+                false);
     }
 }

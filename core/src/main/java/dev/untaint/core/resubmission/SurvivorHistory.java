@@ -6,23 +6,27 @@ import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
-import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Closure;
-import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.repair.Policy;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class SurvivorHistory {
     /** Beyond this many fields, the least recently used keys leave the cache. */
     private static final long MAX_CACHED_FIELDS = 500_000;
+
+    private static final int PAGE_BYTES = 1 << 20;
 
     private record ServiceKey(String service, String key) {}
 
@@ -48,10 +54,10 @@ public final class SurvivorHistory {
     private final Topology topology;
     private final List<Closure> closures;
     private final LongOpenHashSet undoneIds = new LongOpenHashSet();
-    private final Long2ObjectOpenHashMap<List<Rerun.PriorEffect>> effectsByRequest = new Long2ObjectOpenHashMap<>();
+    private final RepairRecords repairRecords = new RepairRecords();
     private final LinkedHashMap<ServiceKey, CachedKey> keys = new LinkedHashMap<>(16, 0.75f, true);
     private long cachedFieldCount;
-    private int statusEpoch;
+    private long repairRecordsOffset;
 
     public SurvivorHistory(History history, Topology topology, List<Closure> closures) {
         this.history = history;
@@ -64,50 +70,16 @@ public final class SurvivorHistory {
         }
     }
 
-    /** Returns why the request of {@code firstStep} must not run again, whatever it did, or null. */
-    public @Nullable SkipReason findSkipReason(StoredRecord firstStep, Policy.ResubmissionOrder order) {
-        RequestInfo request = ((StreamRecord.Step) firstStep.record()).request();
-        boolean retried = order.retryFailed() && request.isResubmitted() && !hasSucceeded(request, firstStep);
-        // A later repair does not list a request that is already undone, but its selector may still match it.
-        if (closures.stream()
-                .anyMatch(closure -> closure.selector().matches(request)
-                        && !(retried
-                                && closure.epoch() == order.epoch()
-                                && closure.selector().requestIds() != null))) {
-            return SkipReason.MARKED;
-        }
-        if (request.parentId() != Ids.NONE) {
-            return undoneIds.contains(request.parentId()) ? SkipReason.PARENT_UNDONE : null;
-        }
-        return hasSucceeded(request, firstStep) ? null : SkipReason.ORIGINAL_FAILED;
-    }
-
-    private boolean hasSucceeded(RequestInfo request, StoredRecord firstStep) {
-        boolean[] succeeded = {false};
-        history.find(Index.REQUEST, Terms.ofRequest(request.id()), firstStep.offset(), Long.MAX_VALUE, stored -> {
-            succeeded[0] = stored.record() instanceof StreamRecord.Step step && step.outcome() == Outcome.OK;
-            return !succeeded[0];
-        });
-        return succeeded[0];
-    }
-
     /** Returns the surviving writes to a key, up to the end of the history. It is valid until the next call. */
     public KeyWrites getKeyWrites(String service, String key) {
         CachedKey cached = keys.computeIfAbsent(new ServiceKey(service, key), CachedKey::new);
         cachedFieldCount -= cached.scannedOffset == 0 ? 0 : 1 + cached.writes.getFieldCount();
         long endOffset = history.getEndOffset();
-        HistoryReader reader = history.createReader();
-        reader.visitOffsets(Index.KEY, Terms.ofKey(service, key), true, cached.scannedOffset, endOffset, offset -> {
-            RecordView view = reader.read(offset);
-            if (view != null
-                    && view.isStep()
-                    && !undoneIds.contains(view.getRequestId())
-                    && view.decode() instanceof StreamRecord.Step step
-                    && step.key().equals(key)
-                    && getService(reader.getShardId()).equals(service)) {
-                cached.writes.addStep(step, reader.getPosition());
+        visitKeyWrites(service, key, cached.scannedOffset, endOffset, stored -> {
+            if (stored.record() instanceof StreamRecord.Step step
+                    && !isUndone(step.request().id())) {
+                cached.writes.addStep(step, stored.position());
             }
-            return true;
         });
         cached.scannedOffset = endOffset;
         cachedFieldCount += 1 + cached.writes.getFieldCount();
@@ -117,12 +89,26 @@ public final class SurvivorHistory {
         return cached.writes;
     }
 
-    /** Returns the footprints of those of {@code requestIds} that this group knows. Repair {@code epoch} is done. */
-    public List<Footprint> describeRequests(int epoch, long[] requestIds) {
-        loadEffectStatuses(epoch);
+    /** Visits the key's writing steps and its compensations. */
+    void visitKeyWrites(String service, String key, long fromOffset, long toOffset, Consumer<StoredRecord> visitor) {
+        HistoryReader reader = history.createReader();
+        reader.visitOffsets(Index.KEY, Terms.ofKey(service, key), true, fromOffset, toOffset, offset -> {
+            RecordView view = reader.read(offset);
+            if (view != null
+                    && view.getKey().toString().equals(key)
+                    && getService(reader.getShardId()).equals(service)) {
+                visitor.accept(new StoredRecord(offset, reader.getShardId(), reader.getPosition(), view.decode()));
+            }
+            return true;
+        });
+    }
+
+    /** Returns the footprints of those of {@code requestIds} that this group knows. */
+    public List<Footprint> describeRequests(long[] requestIds, IntFunction<ServiceTraits> traitsByShard) {
+        RepairRecords records = getRepairRecords();
         List<Footprint> footprints = new ArrayList<>();
         for (long requestId : requestIds) {
-            FootprintBuilder builder = new FootprintBuilder(this, requestId);
+            var builder = new FootprintBuilder(this, traitsByShard, requestId, records.getEffects(requestId));
             history.find(Index.REQUEST, Terms.ofRequest(requestId), 0, Long.MAX_VALUE, builder::addRecord);
             if (!builder.isEmpty()) {
                 footprints.add(builder.build());
@@ -131,26 +117,102 @@ public final class SurvivorHistory {
         return footprints;
     }
 
-    /** A repair resolves every effect of its members. After a split, that record and the emit may be in two groups. */
-    private void loadEffectStatuses(int epoch) {
-        for (; statusEpoch < epoch; statusEpoch++) {
-            history.find(Index.REPAIR, Terms.ofRepair(statusEpoch + 1), 0, Long.MAX_VALUE, stored -> {
-                EffectBatch.forEachStatus(
-                        stored.record(),
-                        resolved -> effectsByRequest
-                                .computeIfAbsent(resolved.requestId(), _ -> new ArrayList<>(1))
-                                .add(EffectRule.describeEffect(
-                                        getService(stored.shardId()),
-                                        resolved.type(),
-                                        resolved.payload(),
-                                        resolved.status())));
+    /** Returns the last result of each undone request, up to the present end of the history. */
+    public LongFunction<@Nullable ResubmissionResult> loadResults() {
+        return getRepairRecords()::findResult;
+    }
+
+    /** Returns the candidates for as many of the first {@code decisions} as fit a page. */
+    public List<Candidate> readCandidates(List<Decision> decisions) {
+        List<Candidate> candidates = new ArrayList<>();
+        long pageBytes = 0;
+        for (Decision decision : decisions) {
+            StreamRecord.Step step = findStep(decision.originalId(), candidate -> candidate.input() != null);
+            if (step != null) {
+                byte[] input = decision instanceof Decision.Run ? Objects.requireNonNull(step.input()) : new byte[0];
+                RequestInfo request = step.request();
+                candidates.add(new Candidate(
+                        decision, request.principal(), request.traceId(), step.key(), step.handler(), input));
+                pageBytes += (long) input.length + step.key().length();
+            } else if (decision instanceof Decision.Skip) {
+                candidates.add(new Candidate(decision, "", TraceId.NONE, "", "", new byte[0]));
+            }
+            if (pageBytes >= PAGE_BYTES) {
+                break;
+            }
+        }
+        return candidates;
+    }
+
+    StreamRecord.@Nullable Step findStep(long requestId, Predicate<StreamRecord.Step> condition) {
+        List<StreamRecord.Step> found = new ArrayList<>(1);
+        history.find(Index.REQUEST, Terms.ofRequest(requestId), 0, Long.MAX_VALUE, stored -> {
+            if (stored.record() instanceof StreamRecord.Step step
+                    && step.request().id() == requestId
+                    && condition.test(step)) {
+                found.add(step);
+            }
+            return found.isEmpty();
+        });
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    public Answer trackRequests(Question.TrackRequests question) {
+        RepairRecords records = getRepairRecords();
+        var answer = new Answer.Tracked(new ArrayList<>(), new ArrayList<>());
+        for (long requestId : question.runningIds()) {
+            Outcome outcome = records.findOutcome(requestId);
+            if (outcome != null) {
+                answer.ended().add(new Answer.Ended(requestId, outcome));
+            }
+        }
+        for (long requestId : question.endedIds()) {
+            history.find(Index.REQUEST, Terms.ofRequest(requestId), 0, Long.MAX_VALUE, stored -> {
+                if (stored.record() instanceof StreamRecord.Step step
+                        && step.request().id() == requestId) {
+                    addTrackedSends(step, answer.sent());
+                }
                 return true;
             });
         }
+        return answer;
     }
 
-    List<Rerun.PriorEffect> getEffects(long requestId) {
-        return effectsByRequest.getOrDefault(requestId, List.of());
+    /** Schema version 3 has no sender id, and no record of a descendant's end. */
+    private static void addTrackedSends(StreamRecord.Step step, List<Answer.Sent> sent) {
+        Rerun rerun = step.request().rerun();
+        if (rerun != null && rerun.senderId() != Ids.NONE && !step.callPath().equals(Rerun.SENDER_PATH)) {
+            for (Op op : step.ops()) {
+                if (op instanceof Op.Send send) {
+                    sent.add(new Answer.Sent(step.request().id(), send.childId(), send.delayMillis()));
+                }
+            }
+        }
+    }
+
+    /** Returns the index, after extending it to the end of the history. */
+    RepairRecords getRepairRecords() {
+        long endOffset = history.getEndOffset();
+        for (Closure closure : closures) {
+            history.find(Index.REPAIR, Terms.ofRepair(closure.epoch()), repairRecordsOffset, endOffset, stored -> {
+                repairRecords.addRecord(getService(stored.shardId()), stored.record());
+                return true;
+            });
+        }
+        repairRecordsOffset = endOffset;
+        return repairRecords;
+    }
+
+    History getRecords() {
+        return history;
+    }
+
+    List<Closure> getClosures() {
+        return closures;
+    }
+
+    boolean isUndone(long requestId) {
+        return undoneIds.contains(requestId);
     }
 
     String getService(int shardId) {

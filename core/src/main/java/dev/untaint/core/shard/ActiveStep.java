@@ -154,10 +154,7 @@ final class ActiveStep implements StepContext {
 
     @Override
     public void put(String field, Value value) {
-        runCommandOp(() -> {
-            Op.Put put = new Op.Put(field, readValue(field), value);
-            return guard == null || guard.allowsPut(field) ? addWrite(put, 0) : countOp(put, fieldNameBytes);
-        });
+        runCommandOp(() -> addWrite(new Op.Put(field, readValue(field), value), 0));
     }
 
     @Override
@@ -274,6 +271,9 @@ final class ActiveStep implements StepContext {
     }
 
     private Op addWrite(Op.Write write, long extraBytes) {
+        if (guard != null) {
+            guard.checkWrite(write);
+        }
         Value after = write.after();
         // A repair can leave a value or a key beyond its limit. Only growth fails, so that a service can shrink them.
         if (after instanceof Value.Bytes(byte[] bytes)
@@ -335,9 +335,6 @@ final class ActiveStep implements StepContext {
 
     private <T extends Op> T addOp(T op, long bytes) {
         ops.add(countOp(op, bytes));
-        if (guard != null) {
-            guard.onOp(op);
-        }
         return op;
     }
 

@@ -302,7 +302,7 @@ final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         if (outcome.isInterruption()) {
             session.interruptedChildren.add(entry.child, entry.send);
         }
-        if (entry.child.isResubmitted()) {
+        if (entry.child.rerun() != null) {
             session.policy.resubmitter.onEnded(entry.child, entry.send, outcome);
         }
         session.stream.runWhenDurable(position, () -> getRoute(entry).unsettled.remove(entry));

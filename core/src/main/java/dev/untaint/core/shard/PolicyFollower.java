@@ -108,7 +108,6 @@ final class PolicyFollower {
                                 effectHolds.getHeldCount(),
                                 session.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
                         : null,
-                worklistEffectCount,
-                resubmitter.findDurableProgress());
+                worklistEffectCount);
     }
 }

@@ -1,6 +1,5 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.core.store.StoredSend;
@@ -15,13 +14,7 @@ import java.util.function.Function;
  * @param sends only the resubmitted requests
  */
 record RecoveredState(
-        int epoch,
-        int finishedEpoch,
-        long changedFields,
-        Map<Long, StoredSend> sends,
-
-        Map<Long, Long> watermarks,
-        ResubmissionProgress resubmission) {
+        int epoch, int finishedEpoch, long changedFields, Map<Long, StoredSend> sends, Map<Long, Long> watermarks) {
 
     /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
     static RecoveredState read(Store store) {
@@ -32,9 +25,7 @@ record RecoveredState(
                 repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
                 readResubmittedSends(store),
-                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
-                readTable(store, Table.RESUBMISSION, StoreLayout.PROGRESS_CODEC::decode)
-                        .getOrDefault(0L, ResubmissionProgress.createEmpty(0)));
+                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode));
     }
 
     private static Map<Long, StoredSend> readResubmittedSends(Store store) {

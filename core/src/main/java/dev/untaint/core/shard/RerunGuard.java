@@ -7,8 +7,9 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.resubmission.EffectRule;
+import dev.untaint.core.resubmission.EmitSites;
 import dev.untaint.core.resubmission.KeyWrites;
-import dev.untaint.core.resubmission.ObservedFields;
+import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,14 +21,17 @@ final class RerunGuard {
     private final Rerun rerun;
     private final Call call;
     private final String service;
-    private final ObservedFields observed = new ObservedFields();
+    private final ServiceTraits traits;
+    private final EmitSites emitSites;
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
     private KeyWrites keyWrites;
 
-    private RerunGuard(Rerun rerun, Call call, String service, KeyWrites keyWrites) {
+    private RerunGuard(Rerun rerun, Call call, ShardContext context, KeyWrites keyWrites) {
         this.rerun = rerun;
         this.call = call;
-        this.service = service;
+        service = context.info.service();
+        traits = context.code.getTraits();
+        emitSites = new EmitSites(service, call.key, call.handler, call.path);
         this.keyWrites = keyWrites;
     }
 
@@ -39,34 +43,27 @@ final class RerunGuard {
         }
         KeyWrites writes = session.policy.writeGuards.findWrites(call.key);
         if (writes != null && call.guard == null) {
-            call.guard = new RerunGuard(rerun, call, context.info.service(), writes);
+            call.guard = new RerunGuard(rerun, call, context, writes);
         } else if (writes != null && call.guard != null) {
             call.guard.keyWrites = writes;
         }
         return writes != null;
     }
 
-    void onOp(Op op) {
-        observed.addOp(op);
-    }
-
-    /** Returns false if the write is superseded, and throws {@link StepException} if it conflicts. */
-    boolean allowsPut(String field) {
-        WithheldKind kind = keyWrites.classifyPut(rerun, field, observed.contains(field));
-        if (kind != null) {
-            addWithheld(kind, field, Ids.NONE, new byte[0]);
-        }
-        if (kind == WithheldKind.CONFLICTING_WRITE) {
+    /** Throws {@link StepException} if {@code write} conflicts with one that follows the original. */
+    void checkWrite(Op.Write write) {
+        if (keyWrites.hasConflict(rerun, write, traits)) {
+            addWithheld(WithheldKind.CONFLICTING_WRITE, write.field(), Ids.NONE, new byte[0]);
             throw new StepException(
                     Outcome.HANDLER_FAILED,
-                    "field " + field + " was written after the undone request "
+                    "field " + write.field() + " was written after the undone request "
                             + Ids.formatRequestId(rerun.originalId()));
         }
-        return kind == null;
     }
 
     boolean allowsEmit(Op.Emit emit) {
-        WithheldKind kind = EffectRule.classify(rerun, service, emit.type(), emit.payload());
+        WithheldKind kind =
+                EffectRule.classify(rerun, service, emitSites.createNextSite(emit.type()), emit.type(), emit.payload());
         if (kind != null) {
             addWithheld(kind, emit.type(), emit.effectId(), emit.payload());
         }

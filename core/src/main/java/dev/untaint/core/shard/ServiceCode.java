@@ -1,6 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Value;
+import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 public interface ServiceCode {
     /** Returns null if the service has no handler {@code name}. */
     @Nullable HandlerInfo findHandler(String name);
+
+    default ServiceTraits getTraits() {
+        return ServiceTraits.EMPTY;
+    }
 
     /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
     Execution createExecution(Invocation invocation);

@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.QueryRead;
@@ -16,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Commits a step that has ended: its record, its writes in the cache, and its sends and emits in the outboxes. */
 final class StepRecorder {
     private final Session session;
+    private final ShardContext context;
     private final boolean trackingEnabled;
 
     StepRecorder(Session session, ShardContext context) {
         this.session = session;
+        this.context = context;
         trackingEnabled = context.options.trackingEnabled();
     }
 
@@ -72,8 +75,8 @@ final class StepRecorder {
                 call.isRoot() ? outcome : null);
         long position = session.stream.append(record);
         session.policy.writeGuards.onStep(record, position);
-        // Nothing depends on a record that holds only the outcome, so the response does not wait for it.
-        if (first || !ops.isEmpty()) {
+        // Only a resubmission depends on a record that holds only the outcome: it skips a request without one.
+        if (first || !ops.isEmpty() || isResubmittableClientRequest(call)) {
             call.readPosition = position;
         }
         if (marker) {
@@ -96,6 +99,12 @@ final class StepRecorder {
             }
             call.writePosition = position;
         }
+    }
+
+    private boolean isResubmittableClientRequest(Call call) {
+        return call.request.parentId() == Ids.NONE
+                && context.code.findHandler(call.handler) instanceof HandlerInfo handler
+                && handler.resubmittable();
     }
 
     /**

@@ -16,12 +16,23 @@ import org.junit.jupiter.api.Test;
 class EffectRuleTest {
     @Test
     void executesWhatNeverReachedTheOutsideWorld() {
-        assertThat(classifyPayout(5)).isNull();
         assertThat(classifyPayout(5, describePayout(9, CANCELLED))).isNull();
         assertThat(classifyPayout(5, describePayout(9, IRREVERSIBLE), describePayout(5, CANCELLED)))
                 .isNull();
-        assertThat(classifyPayout(5, EffectRule.describeEffect("bank", "email", new byte[] {5}, IRREVERSIBLE)))
-                .isNull();
+        Rerun.PriorEffect email = EffectRule.describeEffect("bank", "email", new byte[] {5}, IRREVERSIBLE);
+        assertThat(classifyPayout(5, email, describePayout(9, CANCELLED))).isNull();
+    }
+
+    @Test
+    void holdsAnEffectThatTheOriginalDidNotEmit() {
+        assertThat(classifyPayout(5)).isEqualTo(WithheldKind.NEW_EFFECT);
+
+        EmitSites sites = createSites();
+        sites.createNextSite("payout");
+        Rerun rerun = createRerun(describePayout(5, CANCELLED));
+        assertThat(EffectRule.classify(rerun, "bank", sites.createNextSite("payout"), "payout", new byte[] {5}))
+                .as("the second of two equal payouts, where the original had one")
+                .isEqualTo(WithheldKind.NEW_EFFECT);
     }
 
     @Test
@@ -43,10 +54,18 @@ class EffectRuleTest {
     }
 
     private static @Nullable WithheldKind classifyPayout(int cents, Rerun.PriorEffect... priors) {
-        return EffectRule.classify(
-                new Rerun(1, 1, 2, 0, List.of(), List.of(priors), 0, List.of(), List.of(), List.of()),
-                "bank",
-                "payout",
-                new byte[] {(byte) cents});
+        long site = createSites().createNextSite("payout");
+        return EffectRule.classify(createRerun(priors), "bank", site, "payout", new byte[] {(byte) cents});
+    }
+
+    /** Unless {@code priors} is empty, the original's call emitted one payout. */
+    private static Rerun createRerun(Rerun.PriorEffect... priors) {
+        List<Long> sites =
+                priors.length == 0 ? List.of() : List.of(createSites().createNextSite("payout"));
+        return new Rerun(1, 1, 3, 0, List.of(), List.of(priors), 2, List.of(), List.of(), sites);
+    }
+
+    private static EmitSites createSites() {
+        return new EmitSites("bank", "account", "pay", "");
     }
 }

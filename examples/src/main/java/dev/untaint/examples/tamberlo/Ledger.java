@@ -88,7 +88,7 @@ public final class Ledger {
     private static long withdraw(CommandContext context, String payee) {
         long balanceCents = context.getOrDefault(PAYABLE, 0L);
         if (balanceCents > 0) {
-            context.set(PAYABLE, 0L);
+            context.add(PAYABLE, -balanceCents);
             context.add(PAID_OUT, balanceCents);
             context.set(LAST_PAYEE, payee);
         }

@@ -19,7 +19,8 @@ final class Notification {
     static final CommandRef<Long, Void> MAIL_STATEMENT = CommandRef.of(NAME, "mail_statement", Long.class);
 
     private static final Field<Long> MESSAGE_COUNT = Field.int64("message_count");
-    private static final Field<String> LAST_SUBJECT = Field.string("last_subject");
+    private static final Field<Long> ANNOUNCED_CENTS = Field.int64("announced_cents");
+    private static final Field<String> LAST_STATEMENT = Field.string("last_statement");
     private static final EffectType<Email> EMAIL = new EffectType<>("email", Email.class);
 
     private Notification() {}
@@ -29,9 +30,15 @@ final class Notification {
     static Service.Builder define(EffectEndpoint effects) {
         return Service.named(NAME)
                 .query(GET_MESSAGE_COUNT, context -> context.getOrDefault(MESSAGE_COUNT, 0L))
-                .voidCommand(ANNOUNCE_SALE, (context, cents) -> sendEmail(context, "You earned " + cents + " cents"))
+                .voidCommand(ANNOUNCE_SALE, Notification::announceSale)
                 .voidCommand(MAIL_STATEMENT, Notification::mailStatement)
                 .effect(EMAIL, effects.createHandler(EMAIL));
+    }
+
+    /** A settlement is resubmittable, so all its writes to shared keys commute. */
+    private static void announceSale(CommandContext context, long cents) {
+        context.add(ANNOUNCED_CENTS, cents);
+        sendEmail(context, "You earned " + cents + " cents");
     }
 
     private static void mailStatement(CommandContext context, long paidCents) {
@@ -39,12 +46,13 @@ final class Notification {
         CallResult<String> address = calls.add(Seller.GET_ADDRESS, context.key());
         CallResult<Long> rate = calls.add(Seller.GET_PAYOUT_RATE, context.key());
         calls.join();
-        sendEmail(context, "Paid " + paidCents + " cents at rate " + rate.get() + " to " + address.get());
+        String subject = "Paid " + paidCents + " cents at rate " + rate.get() + " to " + address.get();
+        context.set(LAST_STATEMENT, subject);
+        sendEmail(context, subject);
     }
 
     private static void sendEmail(CommandContext context, String subject) {
         context.add(MESSAGE_COUNT, 1);
-        context.set(LAST_SUBJECT, subject);
         context.emit(EMAIL, new Email(context.key(), subject));
     }
 }

@@ -6,6 +6,7 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.shard.Execution;
 import dev.untaint.core.shard.HandlerInfo;
 import dev.untaint.core.shard.Invocation;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link Service} to its shard. {@link ServiceCode} says which thread calls what. */
@@ -29,6 +31,7 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
+    private final ServiceTraits traits;
     private final HandlerInvoker invoker =
             new HandlerInvoker(new CallMemory(Runtime.getRuntime().maxMemory() / 3));
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
@@ -56,6 +59,22 @@ public final class ServiceHost implements ServiceCode {
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
+        traits = new ServiceTraits(
+                listNames(handlerInfos, HandlerInfo::resubmittable),
+                listNames(handlerInfos, HandlerInfo::query),
+                listNames(service.operations(), Operation::commutative));
+    }
+
+    private static <T> List<String> listNames(Map<String, T> valuesByName, Predicate<T> condition) {
+        return valuesByName.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    @Override
+    public ServiceTraits getTraits() {
+        return traits;
     }
 
     @Override

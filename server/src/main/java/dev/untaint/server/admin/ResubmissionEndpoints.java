@@ -59,7 +59,7 @@ final class ResubmissionEndpoints {
                 "repair.resubmit",
                 "repair " + id,
                 details,
-                new MetadataCommand.Resubmit(id, rate, request.retryFailed));
+                new MetadataCommand.Resubmit(id, rate, request.retryFailed, true));
         respondWithStatus(context);
     }
 

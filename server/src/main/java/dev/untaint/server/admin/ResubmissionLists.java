@@ -77,13 +77,12 @@ final class ResubmissionLists {
             throw ApiException.createInvalid("the list " + name + " has no pages; omit limit and cursor");
         }
         ReportEndpoints.requireClosure(services.leaders(), repairId);
-        if (Lists.isCsv(context)) {
-            AuditEndpoints.recordExport(services.leaders(), context, repairId, name);
-        }
+        AuditEndpoints.recordExport(services.leaders(), context, repairId, name);
         List<String> columns =
                 Stream.concat(COMMON_COLUMNS.stream(), ownColumns.stream()).toList();
         Predicate<JsonNode> filter = Parameters.createFilter(context, columns);
-        Lists.RowSource rows = services.groups().merge(GroupReportEndpoints.getPath(repairId, name));
+        Lists.RowSource merged = services.groups().merge(GroupReportEndpoints.getPath(repairId, name));
+        Lists.RowSource rows = name.equals(REQUESTS) ? FinalResults.selectRows(merged) : merged;
         Lists.stream(
                 context,
                 columns,
@@ -102,12 +101,24 @@ final class ResubmissionLists {
                         .put("handler", ran.handler())
                         .put("status", ran.outcome() == Outcome.OK ? "completed" : "failed")
                         .put("reason", ran.outcome() == Outcome.OK ? null : Json.formatConstant(ran.outcome()));
-            case ResubmissionResult.Skipped skipped ->
-                createRow(skipped.originalId(), Ids.NONE, shard, skipped.key())
-                        .put("handler", skipped.handler())
-                        .put("status", "skipped")
-                        .put("reason", Json.formatConstant(skipped.reason()));
+            case ResubmissionResult.DescendantEnded ended ->
+                ended.hasFailed()
+                        ? createRow(ended.originalId(), ended.requestId(), shard, ended.key())
+                                .put("reason", FinalResults.DESCENDANT_FAILED)
+                        : null;
+            case ResubmissionResult.Skipped skipped -> convertSkipped(shard, skipped);
         };
+    }
+
+    /** The root call of a request without a first step is unknown. */
+    private static ObjectNode convertSkipped(ShardInfo shard, ResubmissionResult.Skipped skipped) {
+        ObjectNode row = createRow(skipped.originalId(), Ids.NONE, shard, skipped.key())
+                .put("handler", skipped.handler())
+                .put("status", "skipped")
+                .put("reason", Json.formatConstant(skipped.reason()));
+        return skipped.handler().isEmpty()
+                ? row.putNull("service").putNull("key").putNull("handler")
+                : row;
     }
 
     private static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {

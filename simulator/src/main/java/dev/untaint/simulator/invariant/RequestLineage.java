@@ -4,6 +4,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.cluster.DurableRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,8 +20,10 @@ final class RequestLineage {
     private final Map<Long, Integer> creationEpochs = new HashMap<>();
     private final Map<Long, List<DurableRecord>> steps = new HashMap<>();
     private final Map<Long, List<Long>> childIds = new HashMap<>();
+    private final List<Closure> closures;
 
     RequestLineage(RunRecord run) {
+        closures = run.model().getClosures();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             RequestInfo request = step.request();
             if (step.callPath().equals(Rerun.SENDER_PATH)) {
@@ -55,8 +58,18 @@ final class RequestLineage {
     }
 
     /** Omits the steps that send a resubmitted request. */
-    List<DurableRecord> getSteps(long requestId) {
-        return steps.getOrDefault(requestId, List.of());
+    List<DurableRecord> listSteps(List<Long> requestIds) {
+        return requestIds.stream()
+                .flatMap(id -> steps.getOrDefault(id, List.of()).stream())
+                .toList();
+    }
+
+    /** Returns whether the selector of a repair up to {@code epoch} matches the request, which existed by then. */
+    boolean isMarked(long requestId, int epoch) {
+        return closures.stream()
+                .filter(closure ->
+                        closure.epoch() <= epoch && closure.epoch() > creationEpochs.getOrDefault(requestId, 0))
+                .anyMatch(closure -> closure.selector().matches(getRequest(requestId)));
     }
 
     /** Returns {@code rootId}, followed by its descendants. */

@@ -127,30 +127,23 @@ final class ProgramExecution implements Execution {
                 step.get(UNUSED_FIELD); // The emit may be withheld, and the step must still have a record.
             }
             step.emit(type.name(), new byte[0], delayMillis);
-        } else if (instruction instanceof Instruction.Put put
-                && invocation.request().rerun() != null) {
-            executed.getAccesses().add(executeGuardedPut(put, step));
         } else if (instruction instanceof Instruction.FieldAccess access) {
-            Object result = ExecutedStep.FAILED;
+            Object result;
             try {
                 result = accessField(access, step);
-            } finally {
-                executed.getAccesses().add(new ExecutedStep.Access(access, result));
+            } catch (StepException error) {
+                // A resubmitted request's write conflict does not depend on any value.
+                if (!String.valueOf(error.getMessage()).contains("was written after the undone request")) {
+                    executed.getAccesses().add(new ExecutedStep.Access(access, ExecutedStep.FAILED));
+                }
+                throw error;
             }
+            executed.getAccesses().add(new ExecutedStep.Access(access, result));
             if (access instanceof Instruction.AtLeast guard && guard.stopsIfFalse() && result.equals(false)) {
                 return createReturn();
             }
         }
         return null;
-    }
-
-    /** A resubmitted request's put may be dropped. Reading the field back tells, and then counts as a get. */
-    private static ExecutedStep.Access executeGuardedPut(Instruction.Put put, StepContext step) {
-        step.put(put.field(), put.value());
-        Value value = step.get(put.field());
-        return value.equals(put.value())
-                ? new ExecutedStep.Access(put, ExecutedStep.WRITTEN)
-                : new ExecutedStep.Access(new Instruction.Get(put.field()), value);
     }
 
     private ExecutedStep getCurrentStep() {

@@ -1,11 +1,13 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Value;
+import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.shard.Execution;
 import dev.untaint.core.shard.HandlerInfo;
 import dev.untaint.core.shard.Invocation;
 import dev.untaint.core.shard.ServiceCode;
 import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -13,9 +15,19 @@ import java.util.function.Consumer;
 public record ProgramService(
         CallRegistry registry, EffectSink sink, SimulatedProcess process, Set<ServiceOperation> operations)
         implements ServiceCode {
+    private static final ServiceTraits TRAITS = new ServiceTraits(
+            List.of(Program.COMMAND_HANDLER),
+            List.of(Program.QUERY_HANDLER),
+            List.of(ServiceOperation.KEEP_MAXIMUM.name()));
+
     @Override
     public HandlerInfo findHandler(String name) {
         return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, true);
+    }
+
+    @Override
+    public ServiceTraits getTraits() {
+        return TRAITS;
     }
 
     @Override

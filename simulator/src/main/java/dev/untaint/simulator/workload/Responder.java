@@ -146,7 +146,7 @@ public final class Responder {
                 .orElseThrow()
                 .state();
         if (state instanceof Repair.Done) {
-            administrator.submit(new MetadataCommand.Resubmit(repairId, requestsPerSecond, false), result -> {
+            administrator.submit(new MetadataCommand.Resubmit(repairId, requestsPerSecond, false, true), result -> {
                 pendingCount--;
                 if (result instanceof CommandResult.Conflict) {
                     resubmitWhenDone(repairId, requestsPerSecond);

@@ -10,12 +10,23 @@ import { formatCount, renderMuted, renderRequestLink, renderText, renderValue } 
 
 const DEFAULT_REQUESTS_PER_SECOND = 500;
 
+const BUTTON_LABELS = {
+  not_started: "Resubmit requests",
+  running: "Change rate or pause",
+  done: "Retry skipped requests",
+};
+
 const REASONS = new Map([
   ["marked", "Marked as malicious"],
   ["parent_undone", "Its sender was undone"],
   ["not_resubmittable", "The handler is not declared safe to run again"],
   ["original_failed", "The original failed, and its client may have retried"],
-  ["write_conflict", "It would overwrite a later write"],
+  ["original_interrupted", "The original did not finish, and its client may have retried"],
+  ["descendant_marked", "It would send a marked request again"],
+  ["write_conflict", "One of its writes would land after a later write"],
+  ["order_conflict", "Its steps were interleaved with those of another undone request"],
+  ["dependency_skipped", "It read a write of a request that was skipped or failed"],
+  ["dependency_pending", "It must follow a request that is contained or still pending"],
   ["principal_contained", "Its principal is contained"],
   ["history_expired", "Its records have expired"],
   ["too_large", "It has too many writes, effects and descendants"],
@@ -48,7 +59,7 @@ const WITHHELD_COLUMNS = [
 
 /** @param {string} path @param {Api.Resubmission["state"]} state */
 function createRateButton(path, state) {
-  const label = state === "running" ? "Change rate or pause" : "Resubmit requests";
+  const label = BUTTON_LABELS[state];
   const confirmRate = () =>
     openConfirmation({
       title: `${label}?`,
@@ -85,7 +96,7 @@ function renderStatus(status, path, isOperator) {
     createToolbar(
       createBadge(isPaused(status) ? "paused" : status.state),
       isRunning && renderMuted(`${formatCount(status.requests_per_second)} requests per second and shard`),
-      isOperator && status.state !== "done" && createRateButton(path, status.state),
+      isOperator && createRateButton(path, status.state),
     ),
     isRunning &&
       status.waiting_for.length > 0 &&
@@ -117,7 +128,7 @@ function renderLists(context, path) {
     ),
     createCard(
       "Withheld writes and effects",
-      "What a resubmitted request did not do again. Changed effects are on the worklist.",
+      "What a resubmitted request did not do again. Changed and new effects are on the worklist.",
       createPagedList(
         context.signal,
         { path: `${path}/withheld`, columns: WITHHELD_COLUMNS, emptyText: "Nothing was withheld.", load },
@@ -131,20 +142,21 @@ function renderLists(context, path) {
 export function renderResubmitTab(context) {
   const path = `${context.path}/resubmission`;
   const lists = createSlot(context.signal);
-  let wasSettled = false;
+  let listedCounts = "";
   /** @param {Api.Resubmission} status */
   function renderResubmission(status) {
     // While requests run, a page would be stale at once.
     const isSettled = status.state === "done" || (isPaused(status) && status.running === 0);
-    if (isSettled !== wasSettled) lists.show((signal) => isSettled && renderLists({ ...context, signal }, path));
-    wasSettled = isSettled;
+    const counts = isSettled ? [status.completed, status.failed, status.skipped].join() : "";
+    if (counts !== listedCounts) lists.show((signal) => isSettled && renderLists({ ...context, signal }, path));
+    listedCounts = counts;
     return renderStatus(status, path, context.isOperator);
   }
   const view = createAsyncView(
     context.signal,
     () => getJson(path, {}, context.signal),
     renderResubmission,
-    (status) => status.state !== "done",
+    () => true, // A finished resubmission can start again.
   );
   const description =
     "Most tainted requests were legitimate. Those whose handler is declared safe run again on the repaired data, in their original order.";

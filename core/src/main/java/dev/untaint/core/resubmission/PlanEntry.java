@@ -1,0 +1,51 @@
+package dev.untaint.core.resubmission;
+
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import org.jspecify.annotations.Nullable;
+
+/** An element of the list in which a log group describes the undone requests for the {@link ResubmissionPlan}. */
+public sealed interface PlanEntry {
+    /**
+     * An undone request, from its first step if {@code started}, else from the step that sent it.
+     *
+     * @param skipReason why it must not run again, whatever it did
+     * @param retryable it is marked only so that it can be retried, if it is a resubmitted request that failed
+     */
+    @Tag(0)
+    record Member(
+            long id,
+            long parentId,
+            int shardId,
+            boolean started,
+            @Nullable SkipReason skipReason,
+            boolean retryable) implements PlanEntry {}
+
+    /** The request that replaced {@code originalId} has ended, or one of its descendants has failed. */
+    @Tag(1)
+    record Replacement(long originalId, long requestId, boolean failed) implements PlanEntry {}
+
+    /** The accesses to one field, or the steps on one key if {@code wholeKey}, in position order. */
+    @Tag(2)
+    record SequenceStart(boolean wholeKey) implements PlanEntry {}
+
+    /** {@code requestId} is {@link Ids#NONE} for a set or delete that survives. */
+    @Tag(3)
+    record Access(long requestId, AccessKind kind) implements PlanEntry {}
+
+    /** The group's list exceeds its limit, and has only its replacements. */
+    @Tag(4)
+    record Overflow() implements PlanEntry {}
+
+    enum AccessKind {
+        READ,
+        COMMUTATIVE_UPDATE,
+        UPDATE,
+        PUT;
+
+        boolean commutesWith(AccessKind other) {
+            return this == other && (this == READ || this == COMMUTATIVE_UPDATE);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package dev.untaint.core.resubmission;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import dev.untaint.core.resubmission.PlanEntry.AccessKind;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which undone requests may run again: a request is ready once all that preceded it on a field or a key
+ * have finished. It is a function of the history, so nothing in it is durable. One thread uses it at a time.
+ */
+public final class ResubmissionPlan {
+    private static final Comparator<PlanNode> ID_ORDER = Comparator.comparingLong(node -> node.id);
+
+    /** What has become of a request's writes. */
+    public enum Completion {
+        RESTORED,
+        MISSING,
+        /** They may still be restored, so no request that must follow them runs. */
+        PENDING
+    }
+
+    private final UndoneRequests requests;
+    private final ArrayDeque<Decision.Skip> skips = new ArrayDeque<>();
+    private final PriorityQueue<PlanNode> ready = new PriorityQueue<>(ID_ORDER);
+
+    /** The nodes that wait for key edges only. */
+    private final TreeSet<PlanNode> keyBlocked = new TreeSet<>(ID_ORDER);
+
+    /** Takes time in proportion to {@code entries}, so it belongs on a background thread. */
+    public ResubmissionPlan(UndoneRequests requests, List<PlanEntry> entries) {
+        this.requests = requests;
+        var honestNodes = new Long2ObjectLinkedOpenHashMap<PlanNode>();
+        var runnableNodes = new Long2ObjectLinkedOpenHashMap<PlanNode>();
+        for (long id : requests.listIds()) {
+            SkipReason reason = requests.findSkipReason(id);
+            if (reason != SkipReason.MARKED && reason != SkipReason.PARENT_UNDONE) {
+                PlanNode node = new PlanNode(id, requests.getShardId(id));
+                honestNodes.put(id, node);
+                if (requests.findReplacementId(id) != Ids.NONE || (reason == null && requests.isInScope(id))) {
+                    runnableNodes.put(id, node);
+                }
+            }
+            if (reason != null) {
+                addSkip(id, reason);
+            }
+        }
+        addValueChains(entries, honestNodes);
+        removeCycles(entries, runnableNodes);
+        addEdges(entries, runnableNodes, true);
+        for (PlanNode node : honestNodes.values()) {
+            if (runnableNodes.containsKey(node.id)) {
+                checkPredecessors(node);
+            } else {
+                node.markWritesMissing();
+            }
+        }
+    }
+
+    /** Skips the requests whose originals were interleaved, so that no serial order repeats them. Leaves no edges. */
+    private void removeCycles(List<PlanEntry> entries, Long2ObjectLinkedOpenHashMap<PlanNode> nodes) {
+        List<PlanNode> cyclicNodes;
+        do {
+            addEdges(entries, nodes, false);
+            cyclicNodes = CycleFinder.findCyclicNodes(nodes.values());
+            for (PlanNode node : cyclicNodes) {
+                nodes.remove(node.id);
+                addSkip(node.id, SkipReason.ORDER_CONFLICT);
+            }
+            // An edge to a removed node stood for the edges to that node's successors too.
+            nodes.values().forEach(PlanNode::removeFieldEdges);
+        } while (!cyclicNodes.isEmpty());
+    }
+
+    private void addSkip(long id, SkipReason reason) {
+        if (requests.isInScope(id) && requests.findReplacementId(id) == Ids.NONE) {
+            skips.add(new Decision.Skip(id, requests.getShardId(id), reason));
+        }
+    }
+
+    private void addValueChains(List<PlanEntry> entries, Long2ObjectLinkedOpenHashMap<PlanNode> nodes) {
+        var chain = new PlanNode.ValueChain();
+        for (PlanEntry entry : entries) {
+            if (entry instanceof PlanEntry.Access(long requestId, AccessKind kind) && requestId != Ids.NONE) {
+                PlanNode node = nodes.get(requests.findRootId(requestId));
+                if (node != null) {
+                    chain = kind == AccessKind.PUT ? new PlanNode.ValueChain() : chain;
+                    node.accesses.add(new PlanNode.ChainAccess(chain, chain.length++, kind != AccessKind.READ));
+                }
+            } else if (chain.length > 0) {
+                chain = new PlanNode.ValueChain();
+            }
+        }
+    }
+
+    private void addEdges(List<PlanEntry> entries, Long2ObjectLinkedOpenHashMap<PlanNode> nodes, boolean withKeys) {
+        EdgeBuilder builder = null;
+        for (PlanEntry entry : entries) {
+            if (entry instanceof PlanEntry.SequenceStart(boolean wholeKey)) {
+                builder = withKeys || !wholeKey ? new EdgeBuilder(wholeKey) : null;
+            } else if (builder != null && entry instanceof PlanEntry.Access(long requestId, AccessKind kind)) {
+                PlanNode node = nodes.get(requests.findRootId(requestId));
+                if (node != null) {
+                    builder.addAccess(node, kind);
+                }
+            }
+        }
+    }
+
+    public UndoneRequests getRequests() {
+        return requests;
+    }
+
+    /** Removes and returns a decision that depends on no other, or returns null. */
+    public Decision.@Nullable Skip pollSkip() {
+        return skips.poll();
+    }
+
+    /**
+     * Removes and returns the oldest ready node, or returns null. If {@code idle}, every node that was returned has
+     * finished, so only a cycle of key edges can block the rest, and null means that none is left.
+     */
+    public @Nullable PlanNode pollReady(boolean idle) {
+        if (idle && ready.isEmpty() && !keyBlocked.isEmpty()) {
+            enqueueNode(keyBlocked.first());
+        }
+        return ready.poll();
+    }
+
+    /** Releases the nodes that only share a key with {@code node}, which need not wait for its delayed descendants. */
+    public void releaseKeys(PlanNode node) {
+        for (PlanNode successor : node.keySuccessors) {
+            successor.keyPredecessorCount--;
+            checkPredecessors(successor);
+        }
+        node.keySuccessors.clear();
+    }
+
+    public void finishNode(PlanNode node, Completion completion) {
+        if (completion != Completion.RESTORED) {
+            node.markWritesMissing();
+        }
+        releaseKeys(node);
+        for (PlanNode successor : node.fieldSuccessors) {
+            successor.deferred |= completion == Completion.PENDING;
+            successor.fieldPredecessorCount--;
+            checkPredecessors(successor);
+        }
+    }
+
+    private void checkPredecessors(PlanNode node) {
+        if (node.queued || node.fieldPredecessorCount > 0) {
+            return;
+        }
+        if (node.keyPredecessorCount == 0) {
+            enqueueNode(node);
+        } else if (!node.isBarrier()) {
+            keyBlocked.add(node);
+        }
+    }
+
+    private void enqueueNode(PlanNode node) {
+        node.queued = true;
+        if (node.isBarrier()) {
+            // No barrier follows another, so this recursion has depth 1.
+            finishNode(node, node.deferred ? Completion.PENDING : Completion.RESTORED);
+        } else {
+            keyBlocked.remove(node);
+            ready.add(node);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.untaint.core.resubmission;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Combines all groups' footprints of an undone request and its descendants into a {@link Decision}. */
+public final class TreeFootprint {
+    /** Groups expire their histories independently, and a step's time is its own shard's estimate. */
+    private static final long EXPIRY_MARGIN_MILLIS = 1_000;
+
+    private final long rootId;
+    private final Map<Long, Long> writePositions = new LinkedHashMap<>();
+    private final Map<Long, Long> keyPositions = new LinkedHashMap<>();
+    private final Map<Long, Long> inheritedPositions = new LinkedHashMap<>();
+    private final Set<Rerun.PriorEffect> effects = new LinkedHashSet<>();
+    private final Set<Long> emitSites = new LinkedHashSet<>();
+    private final Set<Long> descendantIds = new LinkedHashSet<>();
+    private @Nullable RequestInfo sender;
+    private Footprint.@Nullable Start rootStart;
+    private long maxDelayMillis;
+    private boolean hasConflict;
+    private boolean tooLarge;
+
+    public TreeFootprint(long rootId) {
+        this.rootId = rootId;
+    }
+
+    /** Returns whether a group that lacks records before {@code expiredBeforeMillis} may lack one of that time. */
+    static boolean mayHaveExpired(long timeMillis, long expiredBeforeMillis) {
+        return expiredBeforeMillis > 0 && timeMillis - EXPIRY_MARGIN_MILLIS < expiredBeforeMillis;
+    }
+
+    /** Returns the ids of the children whose footprints are needed next. */
+    public long[] addFootprint(Footprint footprint) {
+        if (tooLarge) {
+            return new long[0];
+        }
+        Footprint.Start start = footprint.start();
+        if (footprint.requestId() == rootId) {
+            sender = footprint.sender() != null ? footprint.sender() : sender;
+            rootStart = start != null ? start : rootStart;
+        }
+        if (start != null) {
+            maxDelayMillis = Math.max(maxDelayMillis, footprint.requestId() == rootId ? 0 : start.delayMillis());
+            inheritRerun(start.request().rerun());
+        }
+        addPositions(writePositions, footprint.writePositions());
+        if (keyPositions.size() < Footprint.MAX_KEYS) {
+            addPositions(keyPositions, footprint.keyPositions());
+        }
+        effects.addAll(footprint.effects());
+        emitSites.addAll(footprint.emitSites());
+        Arrays.stream(footprint.childIds()).forEach(descendantIds::add);
+        hasConflict |= footprint.hasConflict();
+        tooLarge = footprint.tooLarge()
+                || writePositions.size() + Math.max(effects.size(), emitSites.size()) + descendantIds.size()
+                        > Footprint.MAX_ENTRIES;
+        return footprint.childIds();
+    }
+
+    /** A request that was itself resubmitted has no records of the effects that it did not repeat. */
+    private void inheritRerun(@Nullable Rerun rerun) {
+        if (rerun != null) {
+            addPositions(inheritedPositions, rerun.positions());
+            effects.addAll(rerun.effects());
+            emitSites.addAll(rerun.emitSites());
+            descendantIds.addAll(rerun.descendantIds());
+        }
+    }
+
+    private static void addPositions(Map<Long, Long> positionsByTerm, List<Rerun.PriorPosition> positions) {
+        positions.forEach(prior -> positionsByTerm.merge(prior.term(), prior.position(), Math::min));
+    }
+
+    /** Returns the longest delay among the descendants that started. */
+    public long getMaxDelayMillis() {
+        return maxDelayMillis;
+    }
+
+    /** Some group may lack the records before {@code expiredBeforeMillis}. */
+    public Decision createDecision(
+            int epoch, int shardId, long expiredBeforeMillis, Predicate<RequestInfo> isContained) {
+        Footprint.Start start = rootStart;
+        SkipReason reason;
+        if (tooLarge) {
+            reason = SkipReason.TOO_LARGE;
+        } else if (start == null || mayHaveExpired(start.timeMillis(), expiredBeforeMillis)) {
+            reason = SkipReason.HISTORY_EXPIRED;
+        } else if (!start.resubmittable()) {
+            reason = SkipReason.NOT_RESUBMITTABLE;
+        } else if (isContained.test(start.request())) {
+            reason = SkipReason.PRINCIPAL_CONTAINED;
+        } else if (hasConflict) {
+            reason = SkipReason.WRITE_CONFLICT;
+        } else {
+            return new Decision.Run(rootId, shardId, sender, createRerun(epoch, start));
+        }
+        return new Decision.Skip(rootId, shardId, reason);
+    }
+
+    private Rerun createRerun(int epoch, Footprint.Start start) {
+        Map<Long, Long> positions = new LinkedHashMap<>(writePositions);
+        addPositions(positions, Footprint.listPositions(keyPositions, Footprint.MAX_KEYS));
+        inheritedPositions.forEach((term, position) -> positions.merge(term, position, Math::min));
+        Rerun earlier = start.request().rerun();
+        return new Rerun(
+                epoch,
+                rootId,
+                Ids.NONE,
+                earlier == null ? start.timeMillis() : earlier.originalMillis(),
+                Footprint.listPositions(positions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
+                List.copyOf(effects),
+                Ids.NONE,
+                start.request().listReplacedIds(),
+                List.copyOf(descendantIds),
+                List.copyOf(emitSites));
+    }
+}

@@ -1,0 +1,337 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FIELD;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
+import static dev.untaint.simulator.workload.Program.createCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.ResubmissionResult;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.Administrator;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which undone requests run again, and in what order. Each is tainted by {@link #READ_RATE}. */
+class ResubmissionOrderTest {
+    private static final ServiceKey CONFIG = new ServiceKey("s0", "config");
+    private static final Instruction READ_RATE = call(Program.createQuery(CONFIG, GET));
+    private static final Instruction CHARGE = new Instruction.Emit(EffectType.PAYOUT, 0);
+    private static final String COMPLETED = "OK";
+
+    private final Scenario scenario = new Scenario();
+    private int repairCount;
+
+    @BeforeEach
+    void forgeRate() {
+        scenario.runCommand(FORGER, CONFIG, set(99));
+    }
+
+    @Test
+    void keepsTheOrderOfWritesFromRootsInDifferentLogGroups() {
+        for (int index = 0; index < 20; index++) {
+            ServiceKey order = new ServiceKey("s1", "order-" + index);
+            Instruction pay = call(createCommand(order, GET, set(1)));
+            runTainted(new ServiceKey("s0", "buyer-" + index), new Instruction.Sleep(20), pay);
+            runTainted(new ServiceKey("s1", "ticket-" + index), call(createCommand(order, set(2))));
+        }
+        repairAndResubmit(FORGER);
+
+        for (int index = 0; index < 20; index++) {
+            assertValue(new ServiceKey("s1", "order-" + index), 2);
+        }
+        scenario.assertPromisesHold();
+    }
+
+    /** A negative delay stands for a synchronous call. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0, 1_500})
+    void runsAPayoutAfterItsCreditFromAnotherService(long delayMillis) {
+        Program credit = createCommand(B, new Instruction.Sleep(100), add(100));
+        runTainted(A, delayMillis < 0 ? call(credit) : new Instruction.Send(credit, delayMillis));
+        scenario.runFor(2_000);
+        Program debit = createCommand(B, new Instruction.AtLeast(FIELD, 70, true), add(-70));
+        runTainted(new ServiceKey("s1", "payout"), call(debit));
+        repairAndResubmit(FORGER);
+
+        assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void defersAPayoutUntilItsDelayedCreditHasRun() {
+        runTainted(A, new Instruction.Send(createCommand(B, add(100)), 70_000));
+        scenario.runFor(71_000);
+        long payout = runTainted(B, new Instruction.AtLeast(FIELD, 70, true), add(-70));
+        repairAndResubmit(FORGER);
+        assertThat(getResult(payout)).isEqualTo("DEPENDENCY_PENDING");
+
+        scenario.runFor(71_000);
+        resubmitRepair(1);
+        assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void skipsTheIdempotentRetryOfASkippedOriginal() {
+        scenario.runCommand(USER, B, set(1));
+        Instruction chargeOnce = call(createCommand(B, new Instruction.AtLeast(FIELD, 1, true), set(0), CHARGE));
+        ClientRequest original = scenario.startCommand(USER, A, READ_RATE, chargeOnce, new Instruction.Fail());
+        assertThat(scenario.waitForOutcome(original)).isEqualTo(Outcome.HANDLER_FAILED);
+        long retry = runTainted(A, chargeOnce);
+        scenario.runFor(1_000);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(original.getResponse().requestId())).isEqualTo("ORIGINAL_FAILED");
+        assertThat(getResult(retry)).isEqualTo("DEPENDENCY_SKIPPED");
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(1);
+    }
+
+    @Test
+    void holdsAnEffectThatTheOriginalDidNotEmit() {
+        scenario.runCommand(USER, B, set(1));
+        scenario.runCommand(FORGER, B, set(0));
+        runTainted(B, new Instruction.AtLeast(FIELD, 1, true), CHARGE);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).isEmpty();
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Withheld.class))
+                .extracting(StreamRecord.Withheld::kind)
+                .containsExactly(WithheldKind.NEW_EFFECT);
+    }
+
+    @Test
+    void givesTheLastItemToTheFirstOfTwoRequestsThatOnlyCheckedIt() {
+        scenario.runCommand(USER, B, set(10));
+        scenario.runCommand(FORGER, B, set(0));
+        Instruction check = new Instruction.AtLeast(FIELD, 10, true);
+        runTainted(A, new Instruction.Sleep(100), call(createCommand(B, check, add(-1))));
+        runTainted(new ServiceKey("s1", "second"), call(createCommand(B, check, add(-2))));
+        repairAndResubmit(FORGER);
+
+        assertValue(B, 9);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void skipsAnAddThatALaterSetHasReplacedButNotAReaderOfThatSet() {
+        long sale = runTainted(B, add(-3));
+        scenario.runCommand(USER, B, set(7));
+        long reader = runTainted(B, GET);
+        repairAndResubmit(FORGER);
+
+        assertValue(B, 7);
+        assertThat(getResult(sale)).isEqualTo("WRITE_CONFLICT");
+        assertThat(getResult(reader)).isEqualTo(COMPLETED);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void appliesOnlyACommutativeOperationAfterALaterOne() {
+        long mix = runTainted(A, new Instruction.Apply(FIELD, ServiceOperation.MIX, 5));
+        runTainted(B, new Instruction.Apply(FIELD, ServiceOperation.KEEP_MAXIMUM, 5));
+        scenario.runCommand(USER, A, new Instruction.Apply(FIELD, ServiceOperation.MIX, 3));
+        scenario.runCommand(USER, B, new Instruction.Apply(FIELD, ServiceOperation.KEEP_MAXIMUM, 3));
+        repairAndResubmit(FORGER);
+
+        assertThat(getResult(mix)).isEqualTo("WRITE_CONFLICT");
+        assertValue(A, 3);
+        assertValue(B, 5);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void restoresASetOnceItsSuccessorIsUndone() {
+        long honest = runTainted(B, set(5));
+        scenario.runCommand("eve", B, set(6));
+        repairAndResubmit(FORGER);
+        assertThat(getResult(honest)).isEqualTo("WRITE_CONFLICT");
+
+        repairAndResubmit("eve");
+        resubmitRepair(1);
+        assertValue(B, 5);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void skipsRequestsWhoseStepsWereInterleaved() {
+        ClientRequest first = scenario.startCommand(
+                USER, A, READ_RATE, set(1), new Instruction.Sleep(1_000), call(createCommand(B, set(1))));
+        scenario.runFor(200);
+        long second = runTainted(A, set(2), call(createCommand(B, set(2))));
+        scenario.waitForOutcome(first);
+        long reader = runTainted(A, GET);
+        runTainted(B, set(3));
+        repairAndResubmit(FORGER);
+
+        assertThat(getResult(first.getResponse().requestId())).isEqualTo("ORDER_CONFLICT");
+        assertThat(getResult(second)).isEqualTo("ORDER_CONFLICT");
+        assertThat(getResult(reader)).isEqualTo("DEPENDENCY_SKIPPED");
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void waitsForACreditThatALaterRepairHasUndone() {
+        scenario.runCommand("eve", A, set(1));
+        scenario.runCommand(USER, A, GET, call(createCommand(B, add(100))));
+        long payout = runTainted(B, new Instruction.AtLeast(FIELD, 70, true), add(-70));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        runRepair(now -> new Selector("eve", 0, now, null, null));
+        resubmitRepair(1);
+        assertThat(getResult(payout)).isEqualTo("DEPENDENCY_SKIPPED");
+
+        resubmitRepair(2);
+        resubmitRepair(1);
+        assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void runsTheRequestsOfAContainedPrincipalAndTheirSuccessorsAfterTheLift() {
+        long contained = scenario.runCommand("operator", B, READ_RATE, set(5))
+                .getResponse()
+                .requestId();
+        long successor = runTainted(B, add(1));
+        Responder responder = scenario.getSimulation().getResponder();
+        responder.containPrincipal("operator", () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce("operator"));
+        repairAndResubmit(FORGER);
+        assertThat(getResult(contained)).isEqualTo("PRINCIPAL_CONTAINED");
+        assertThat(getResult(successor)).isEqualTo("DEPENDENCY_PENDING");
+
+        responder.liftContainment("operator");
+        scenario.runFor(500);
+        resubmitRepair(1);
+        assertValue(B, 6);
+        scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksATwiceResubmittedForgeryByTheIdOrTimeOfItsOriginal(boolean byId) {
+        scenario.runCommand("eve", A, set(1));
+        long forged = runTainted(A, GET, call(createCommand(B, add(1_000))));
+        repairAndResubmit(FORGER);
+        repairAndResubmit("eve");
+        assertValue(B, 1_000);
+
+        runRepair(now -> byId
+                ? new Selector(null, 0, now, new long[] {forged}, null)
+                : new Selector(USER, 0, Ids.getTimeMillis(forged), null, null));
+        resubmitRepair(3);
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverRestoresAMarkedChildThroughItsSender(boolean resubmitsFirst) {
+        long sender = runTainted(A, add(1), new Instruction.Send(createCommand(B, add(1_000)), 0));
+        scenario.runFor(500);
+        long child = scenario.listDurableRecords(B, StreamRecord.Step.class)
+                .getFirst()
+                .request()
+                .id();
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        if (resubmitsFirst) {
+            resubmitRepair(1);
+        }
+        runRepair(now -> new Selector(null, 0, now, new long[] {child}, null));
+        resubmitRepair(1);
+
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(scenario.readField(A)).isEqualTo(resubmitsFirst ? new Value.Int(1) : Value.ABSENT);
+        assertThat(getResult(sender)).isEqualTo(resubmitsFirst ? COMPLETED : "DESCENDANT_MARKED");
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void acknowledgesAResubmittableRequestOnlyOnceItsOutcomeIsDurable() {
+        runTainted(B, add(1), call(createCommand(A, add(1))));
+
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class)
+                        .getLast()
+                        .outcome())
+                .isEqualTo(Outcome.OK);
+    }
+
+    private long runTainted(ServiceKey key, Instruction... instructions) {
+        Instruction[] program =
+                Stream.concat(Stream.of(READ_RATE), Stream.of(instructions)).toArray(Instruction[]::new);
+        return scenario.runCommand(USER, key, program).getResponse().requestId();
+    }
+
+    private void runRepair(LongFunction<Selector> createSelector) {
+        scenario.runFor(10);
+        scenario.getSimulation().getAdministrator().createRepair(createSelector, true, _ -> {});
+        repairCount++;
+        scenario.waitUntil("the repair is done", () -> getDurableState().getDoneEpoch() == repairCount);
+    }
+
+    private void resubmitRepair(long repairId) {
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        administrator.submitAfter(0, new MetadataCommand.Resubmit(repairId, 500, false, true));
+        scenario.waitUntil(
+                "the resubmission is done",
+                () -> !administrator.hasPendingCommands()
+                        && getDurableState().getResubmissions().stream().allMatch(entry -> entry.result() != null));
+    }
+
+    private void repairAndResubmit(String principal) {
+        runRepair(now -> new Selector(principal, 0, now, null, null));
+        resubmitRepair(repairCount);
+    }
+
+    /** Returns the name of the outcome, or of the last skip reason. */
+    private String getResult(long originalId) {
+        String name = "none";
+        for (DurableRecord durable : getDurableState().getRecords()) {
+            if (durable.record() instanceof StreamRecord.Resubmitted record
+                    && record.result() instanceof ResubmissionResult.Ran ran
+                    && ran.originalId() == originalId) {
+                name = ran.outcome().name();
+            } else if (durable.record() instanceof StreamRecord.Resubmitted record
+                    && record.result() instanceof ResubmissionResult.Skipped skipped
+                    && skipped.originalId() == originalId) {
+                name = skipped.reason().name();
+            }
+        }
+        return name;
+    }
+
+    private void assertValue(ServiceKey key, long expected) {
+        assertThat(scenario.readField(key)).isEqualTo(new Value.Int(expected));
+    }
+
+    private DurableState getDurableState() {
+        return scenario.getCluster().getDurableState();
+    }
+}
