@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Runs all nodes of a cluster inside this JVM, on real sockets and disks. Not thread-safe. */
 public final class InProcessCluster implements AutoCloseable {
@@ -75,7 +78,13 @@ public final class InProcessCluster implements AutoCloseable {
     /** Stops the shards, and then the log nodes. The data stays, and {@link #up} resumes the cluster. */
     @Override
     public void close() {
-        clusterFile.getServiceNodes().forEach(node -> stopNode(node.name()));
+        // Shards that stop together serve each other's running child requests.
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            clusterFile.getServiceNodes().stream()
+                    .map(node -> runningNodes.remove(node.name()))
+                    .filter(Objects::nonNull)
+                    .forEach(node -> threads.execute(() -> NodeMain.closeNode(node)));
+        }
         clusterFile.getLogNodes().forEach(node -> stopNode(node.name()));
     }
 }

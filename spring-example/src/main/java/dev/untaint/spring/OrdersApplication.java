@@ -41,7 +41,7 @@ public class OrdersApplication {
 
     @Bean
     static Service createService(@Value("${sellers.url}") String sellersUrl) {
-        RestClient sellers = RestClient.create(sellersUrl);
+        RestClient sellers = UntaintBridge.createClient(sellersUrl);
         return Service.named("orders")
                 .command(
                         SELL,

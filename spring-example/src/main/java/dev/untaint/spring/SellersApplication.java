@@ -47,7 +47,7 @@ public class SellersApplication {
 
     @Bean
     static Service createService(@Value("${orders.url}") String ordersUrl) {
-        RestClient orders = RestClient.create(ordersUrl);
+        RestClient orders = UntaintBridge.createClient(ordersUrl);
         return Service.named("sellers")
                 .voidCommand(SET_RATE, (context, percent) -> context.set(RATE_PERCENT, percent), HandlerOption.PUBLIC)
                 .command(CREDIT, (context, priceCents) -> {

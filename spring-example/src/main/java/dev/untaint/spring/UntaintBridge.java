@@ -1,6 +1,7 @@
 package dev.untaint.spring;
 
 import dev.untaint.api.Application;
+import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.UntaintException;
@@ -13,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.annotation.Value;
+import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
 import org.springframework.http.ResponseEntity;
+import org.springframework.web.client.RestClient;
 import org.springframework.web.server.ResponseStatusException;
 
 /** All the glue that a Spring application needs: it starts the shard, and turns a servlet request into a call. */
@@ -33,6 +36,20 @@ class UntaintBridge implements AutoCloseable {
             @Value("${untaint.node}") String nodeName,
             Service service) {
         shard = EmbeddedShard.start(Path.of(clusterFile), nodeName, new SingleService("shop", service));
+    }
+
+    /** Returns a client for {@code callOverHttp}. A gateway's 502 or 503 is an outage, which a child request waits out. */
+    static RestClient createClient(String baseUrl) {
+        return RestClient.builder()
+                .baseUrl(baseUrl)
+                .defaultStatusHandler(
+                        status -> status.isSameCodeAs(HttpStatus.BAD_GATEWAY)
+                                || status.isSameCodeAs(HttpStatus.SERVICE_UNAVAILABLE),
+                        (_, response) -> {
+                            throw new UntaintException(
+                                    ErrorCode.UNAVAILABLE, "a service answered " + response.getStatusCode());
+                        })
+                .build();
     }
 
     /** The principal is whoever the application's own security has authenticated. */

@@ -51,7 +51,10 @@ final class EffectResolver {
     }
 
     boolean isDone() {
-        return !unstarted.hasIrreversible() && !unstarted.hasUndecided() && running.isEmpty();
+        return !unstarted.hasIrreversible()
+                && !unstarted.hasUndecided()
+                && running.isEmpty()
+                && unstarted.getProblem().isEmpty();
     }
 
     /** Returns whether {@code effectId}, which is in the outbox, awaits its status. */
@@ -109,7 +112,10 @@ final class EffectResolver {
                 session.effects.awaitAttempt(effect.effectId(), () -> examine(resolution));
             }
             case EXECUTED -> {
-                if (context.code.hasCompensator(effect.type())) {
+                if (!context.code.hasEffectType(effect.type())) {
+                    running.remove(effect.effectId());
+                    unstarted.blockOnType(effect.type());
+                } else if (context.code.hasCompensator(effect.type())) {
                     // If the execution's record were lost, a restart would report a compensated effect as unknown.
                     resolution.deadlineMillis = Call.NO_DEADLINE;
                     long position = unstarted.wasPending(effect.effectId())

@@ -46,7 +46,12 @@ final class Inbox {
     private final Origin origin = new Origin() {
         @Override
         public void respond(Call call, CallOutput output) {
-            onCallEnded(call, output);
+            if (output.outcome().isInterruption()) {
+                // A closed session reports nothing: the last step may yet become durable, which the next one will know.
+                session.execute(() -> onCallEnded(call, output));
+            } else {
+                onCallEnded(call, output);
+            }
         }
 
         @Override

@@ -28,6 +28,7 @@ final class StagedEffects {
     private @Nullable SpilledFeed disk;
 
     private long batchBytes;
+    private String problem = "";
 
     StagedEffects(ServiceCode code) {
         this.code = code;
@@ -38,14 +39,26 @@ final class StagedEffects {
         boolean executed = isExecuted.test(effect.effectId());
         if (!executed) {
             unexecutedIds.add(effect.effectId());
+        } else if (!code.hasEffectType(effect.type())) {
+            blockOnType(effect.type());
         }
         if (!EffectBatch.accepts(effect)) {
             large.addBatch(EncodedCompensations.ITEM_CODEC.encode(effect));
-        } else if (executed && !code.hasCompensator(effect.type())) {
+        } else if (executed && code.hasEffectType(effect.type()) && !code.hasCompensator(effect.type())) {
             irreversible.addEffect(effect);
         } else {
             undecided.addEffect(effect);
         }
+    }
+
+    /** Only a version of the service that has an executed effect's {@code type} knows whether it has a compensator. */
+    void blockOnType(String type) {
+        problem = "the service has no effect type " + type;
+    }
+
+    /** Returns why the repair must wait for a deployment, or an empty string. */
+    String getProblem() {
+        return problem;
     }
 
     /** Only before the activation. */

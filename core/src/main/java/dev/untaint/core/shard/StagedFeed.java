@@ -70,7 +70,10 @@ final class StagedFeed {
     /** Returns why the feed cannot be applied, or an empty string. */
     String getProblem() {
         Exception failure = failures.findFirst();
-        return failure == null ? diskProblem : String.valueOf(failure.getMessage());
+        if (failure != null) {
+            return String.valueOf(failure.getMessage());
+        }
+        return diskProblem.isEmpty() ? effects.getProblem() : diskProblem;
     }
 
     /** Returns whether waiting does not help against {@link #getProblem}. */

@@ -117,6 +117,21 @@ class EffectsTest extends ShardFixture {
         assertThat(service.compensations).hasSize(Effects.MAX_CONCURRENT_ATTEMPTS + 2);
     }
 
+    @Test
+    void repairWaitsForVersionThatHasTheEffectType() {
+        var effect = emit("reservation", 0);
+        service.executions.getFirst().onCompletion().accept(true);
+        service.hasEffectTypes = false;
+        group.stage(effect);
+        advance(100);
+        assertThat(group.statuses.getLast().problem()).isEqualTo("the service has no effect type reservation");
+
+        fenceAndCommit();
+        advance(1_000);
+        assertThat(getStatuses()).isEmpty();
+        assertThat(group.summary.finishedEpoch()).isZero();
+    }
+
     private FeedItem.MemberEffect emit(String type, long delayMillis) {
         service.define("emit", step -> createReturn(step.emit(type, NO_INPUT, delayMillis)));
         var response = submit("k", "emit");

@@ -1,14 +1,19 @@
 package dev.untaint.runtime.handler;
 
+import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HttpCall;
 import dev.untaint.api.InvalidRequestException;
+import dev.untaint.api.UntaintException;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.ContextMessage;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.shard.CallOutput;
 import dev.untaint.core.shard.CallTarget;
+import dev.untaint.core.shard.StepResult;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
@@ -35,8 +40,11 @@ public final class ContextTickets {
 
     private static final Pattern HEADER_VALUE = Pattern.compile("([0-9]{1,4})\\.([0-9a-f-]{36})");
 
+    private static final long RETRY_MILLIS = 500;
+
     private record PendingJoin(int shardId, Consumer<CallOutput> callback) {}
 
+    private final FailureLog failures = new FailureLog();
     private final int shardId;
     private final Executor loop;
     private final Environment environment;
@@ -52,14 +60,30 @@ public final class ContextTickets {
         this.findShard = findShard;
     }
 
-    <T> T exchange(HandlerThread thread, TraceId traceId, HttpCall<T> call) {
+    /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
+    <T> T exchange(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
+        boolean child = request.parentId() != Ids.NONE;
+        while (true) {
+            try {
+                return exchangeOnce(thread, request.traceId(), call, child);
+            } catch (UntaintException e) {
+                if (!child || e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                failures.record("child request " + Ids.formatRequestId(request.id()) + " waits for an HTTP server", e);
+            }
+            thread.suspend(new StepResult.Sleep(RETRY_MILLIS));
+        }
+    }
+
+    private <T> T exchangeOnce(HandlerThread thread, TraceId traceId, HttpCall<T> call, boolean child) {
         UUID ticket = UUID.randomUUID();
         Map<String, String> headers = new TreeMap<>(Map.of(HEADER, shardId + "." + ticket));
         if (!traceId.equals(TraceId.NONE)) {
             long spanId = ThreadLocalRandom.current().nextLong() | 1;
             headers.put("traceparent", "00-" + traceId + "-" + HexFormat.of().toHexDigits(spanId) + "-01");
         }
-        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers);
+        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, child);
         exchanges.put(ticket.toString(), exchange);
         try {
             return exchange.run(thread);

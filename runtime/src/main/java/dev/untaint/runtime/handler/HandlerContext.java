@@ -159,7 +159,7 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> T callOverHttp(HttpCall<T> call) {
-        return tickets.exchange(thread, getInvocation().request().traceId(), call);
+        return tickets.exchange(thread, getInvocation().request(), call);
     }
 
     @Override

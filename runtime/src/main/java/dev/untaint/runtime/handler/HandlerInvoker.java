@@ -22,6 +22,15 @@ final class HandlerInvoker {
     private static final int MAX_MESSAGE_LENGTH = 2_000;
     private static final StepResult ABORTED = createFailure(ErrorCode.UNAVAILABLE, "the call was aborted");
 
+    /** The input does not fit the type that this version of the handler declares. */
+    private static final class UnparsableInputException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        UnparsableInputException(String message) {
+            super(message, null, false, false);
+        }
+    }
+
     private final FailureLog failures = new FailureLog();
     private final CallMemory callMemory;
 
@@ -41,6 +50,11 @@ final class HandlerInvoker {
             Object output =
                     runHandler(definition, invocation.input(), isClientCall, memory, createContext.apply(memory));
             return new StepResult.Return(isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encode(output));
+        } catch (UnparsableInputException e) {
+            String message = String.valueOf(e.getMessage());
+            return canAwaitDeployment(invocation.request(), invocation.callPath())
+                    ? new StepResult.Defer(message)
+                    : createFailure(ErrorCode.INVALID_REQUEST, message);
         } catch (UntaintException e) {
             return createFailure(e.code(), String.valueOf(e.getMessage()));
         } catch (CallAbortedError e) {
@@ -55,6 +69,11 @@ final class HandlerInvoker {
             failures.record(description, e);
             return createFailure(ErrorCode.HANDLER_FAILED, description);
         }
+    }
+
+    /** A service has encoded the input of a child request's call, so another version may parse it. A client has encoded that of a resubmitted root. */
+    private static boolean canAwaitDeployment(RequestInfo request, String callPath) {
+        return request.parentId() != Ids.NONE && !(request.isResubmitted() && callPath.isEmpty());
     }
 
     private static <I, O> @Nullable O runHandler(
@@ -84,7 +103,7 @@ final class HandlerInvoker {
             String pointer = e.getPath().stream()
                     .map(member -> "/" + Objects.requireNonNullElse(member.getPropertyName(), member.getIndex()))
                     .collect(Collectors.joining());
-            throw new InvalidRequestException(
+            throw new UnparsableInputException(
                     "invalid JSON input" + (pointer.isEmpty() ? "" : " at " + pointer) + ": " + e.getOriginalMessage());
         }
     }

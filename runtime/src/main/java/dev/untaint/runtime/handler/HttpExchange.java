@@ -8,15 +8,18 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.CallOutput;
 import dev.untaint.core.shard.CallTarget;
 import dev.untaint.core.shard.StepResult;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +35,20 @@ final class HttpExchange<T> {
 
     static final long TIMEOUT_SECONDS = 30;
     private static final int MAX_QUEUED_JOINS = 1_000;
+    private static final int MAX_CAUSE_DEPTH = 16;
 
     private final Executor loop;
     private final CompletableFuture<T> response = new CompletableFuture<>();
     private final Thread sender;
+    private final boolean inChildRequest;
     private final ArrayDeque<Join> joins = new ArrayDeque<>();
     private final Set<List<String>> commandTargets = new HashSet<>();
     private @Nullable Runnable resume;
     private @Nullable Join running;
     private boolean joined;
 
-    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers) {
+    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers, boolean inChildRequest) {
+        this.inChildRequest = inChildRequest;
         this.loop = loop;
         sender = Thread.ofVirtual().unstarted(() -> {
             try {
@@ -80,12 +86,7 @@ final class HttpExchange<T> {
 
     private T getResult() {
         if (response.isCompletedExceptionally()) {
-            throw response.exceptionNow() instanceof RuntimeException failure
-                    ? failure
-                    : new UntaintException(
-                            commandTargets.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
-                            "an HTTP call failed with "
-                                    + response.exceptionNow().getClass().getName());
+            throw convertFailure(response.exceptionNow());
         }
         if (!joined) {
             // Its answer would depend on reads that no record attributes to this request.
@@ -93,6 +94,25 @@ final class HttpExchange<T> {
                     "an HTTP call succeeded, but its server never used the header " + ContextTickets.HEADER);
         }
         return response.resultNow();
+    }
+
+    /** A handler gets the HTTP client's own exception, unless that would let an outage fail a child request. */
+    private RuntimeException convertFailure(Throwable failure) {
+        boolean unavailable = failure instanceof UntaintException refusal && refusal.code() == ErrorCode.UNAVAILABLE;
+        if (failure instanceof RuntimeException unchecked && !unavailable && !(inChildRequest && hasIoCause(failure))) {
+            return unchecked;
+        }
+        return new UntaintException(
+                commandTargets.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                unavailable
+                        ? String.valueOf(failure.getMessage())
+                        : "an HTTP call failed with " + failure.getClass().getName());
+    }
+
+    private static boolean hasIoCause(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .limit(MAX_CAUSE_DEPTH)
+                .anyMatch(IOException.class::isInstance);
     }
 
     /** Runs on the event loop, like all methods below. */
