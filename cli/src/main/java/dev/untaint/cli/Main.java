@@ -8,6 +8,7 @@ import dev.untaint.cli.cluster.ClusterCommand;
 import dev.untaint.cli.cluster.RunNodeCommand;
 import dev.untaint.cli.cluster.TlsCommand;
 import dev.untaint.cli.incident.AuditCommand;
+import dev.untaint.cli.incident.ChildrenCommand;
 import dev.untaint.cli.incident.ContainCommand;
 import dev.untaint.cli.incident.FindCommand;
 import dev.untaint.cli.incident.RepairCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             ContainCommand.class,
             FindCommand.class,
             RepairCommand.class,
+            ChildrenCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             TlsCommand.class,

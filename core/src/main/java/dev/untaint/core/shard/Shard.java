@@ -113,6 +113,10 @@ public final class Shard {
                 session.onCallMessage(senderNodeId, call);
             } else if (message instanceof InspectionMessage.Inspect question) {
                 session.inspector.onInspect(senderNodeId, question);
+            } else if (message instanceof InspectionMessage.ListChildren question) {
+                session.interruptedChildren.onListChildren(senderNodeId, question);
+            } else if (message instanceof InspectionMessage.DismissChildren order) {
+                session.interruptedChildren.onDismissChildren(senderNodeId, order);
             } else if (message instanceof StreamMessage.FromGroup fromGroup
                     && NodeIds.isLogNode(senderNodeId)
                     && phase != Phase.STOPPED) {

@@ -131,6 +131,11 @@ public final class ServiceHost implements ServiceCode {
     }
 
     @Override
+    public boolean hasEffectType(String type) {
+        return service.effects().containsKey(type);
+    }
+
+    @Override
     public boolean hasCompensator(String type) {
         EffectDefinition<?> definition = service.effects().get(type);
         return definition != null && definition.compensator() != null;

@@ -74,6 +74,7 @@ public final class AdminServer implements AutoCloseable {
         new SearchEndpoints(services).register(routes);
         new LookupEndpoints(services).register(routes);
         new ExplainEndpoint(services).register(routes);
+        new ChildEndpoints(services).register(routes);
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);
         new LossEndpoints(services, cluster).register(routes);

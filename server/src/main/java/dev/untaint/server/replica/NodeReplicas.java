@@ -197,7 +197,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             if (metadataMachine != null) {
                 metadataMachine.deliverMessage(coordinator -> coordinator.onMessage(senderNodeId, message));
             }
-        } else if (message instanceof InspectionMessage.Inspected answer) {
+        } else if (message instanceof InspectionMessage.Answer answer) {
             inspections.onAnswer(senderNodeId, answer);
         } else if ((message instanceof StreamMessage.OpenStream || message instanceof StreamMessage.CheckReceipt)
                 && !losses.getStopReason(config.group()).isEmpty()) {

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 
 /** Sends questions to shards, and matches their answers. Thread-safe. A question is forgotten at its timeout. */
 public final class ShardInspections implements ShardInspector {
@@ -25,7 +26,7 @@ public final class ShardInspections implements ShardInspector {
 
     private final LogNodeContext node;
     private final Executor owner;
-    private final Map<Question, CompletableFuture<Inspected>> pending = new ConcurrentHashMap<>();
+    private final Map<Question, CompletableFuture<InspectionMessage.Answer>> pending = new ConcurrentHashMap<>();
 
     /** A random start keeps a late answer to an earlier process from matching a question of this one. */
     private final AtomicLong lastInspectionId = new AtomicLong(new SecureRandom().nextLong());
@@ -42,12 +43,19 @@ public final class ShardInspections implements ShardInspector {
             List<InspectionMessage.KeyPreview> keys,
             List<InspectionMessage.EffectPreview> effects,
             Duration timeout) {
+        return askShard(
+                shardId, id -> new InspectionMessage.Inspect(id, flush, keys, effects), Inspected.class, timeout);
+    }
+
+    /** Sends what {@code createMessage} returns for a new id. The answer is empty if the shard stays silent. */
+    public <T extends InspectionMessage.Answer> CompletableFuture<Optional<T>> askShard(
+            int shardId, LongFunction<InspectionMessage> createMessage, Class<T> answerType, Duration timeout) {
         Question question = new Question(shardId, lastInspectionId.incrementAndGet());
-        CompletableFuture<Inspected> answer = new CompletableFuture<>();
+        CompletableFuture<InspectionMessage.Answer> answer = new CompletableFuture<>();
         pending.put(question, answer);
-        owner.execute(
-                () -> node.send(shardId, new InspectionMessage.Inspect(question.inspectionId, flush, keys, effects)));
-        return answer.thenApply(Optional::of)
+        owner.execute(() -> node.send(shardId, createMessage.apply(question.inspectionId)));
+        return answer.thenApply(message ->
+                        Optional.of(message).filter(answerType::isInstance).map(answerType::cast))
                 .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((_, _) -> pending.keySet().remove(question));
     }
@@ -65,8 +73,9 @@ public final class ShardInspections implements ShardInspector {
         return answers;
     }
 
-    void onAnswer(int senderNodeId, Inspected answer) {
-        CompletableFuture<Inspected> future = pending.get(new Question(senderNodeId, answer.inspectionId()));
+    void onAnswer(int senderNodeId, InspectionMessage.Answer answer) {
+        CompletableFuture<InspectionMessage.Answer> future =
+                pending.get(new Question(senderNodeId, answer.inspectionId()));
         if (future != null) {
             future.complete(answer);
         }
