@@ -11,7 +11,11 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.Selector;
+import dev.untaint.config.ClusterFile;
 import dev.untaint.config.Settings;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -140,6 +144,31 @@ class BadInputTest {
         try (AdminClient stranger =
                 new AdminClient(script.cluster().getClusterFile().getAdminUrls(), "wrong", Duration.ZERO)) {
             assertRefused(401, () -> stranger.createRepair(Selector.ofPrincipal("owner"), true));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GET  | /v1/identity       | ''                                                 | 200
+            HEAD | /v1/status         | ''                                                 | 200
+            HEAD | /v1/history        | ''                                                 | 200
+            HEAD | /                  | ''                                                 | 200
+            HEAD | /v1/repairs/987654 | ''                                                 | 404
+            POST | /v1/repairs        | {"selector": {"principal": "a\\ud800"}}            | 400
+            POST | /v1/repairs        | {"selector": {"principal": "a", "principal": "b"}} | 400
+            """)
+    void respondsToAnAdminCallWithALowerCaseScheme(String method, String path, String body, int expectedStatus)
+            throws Exception {
+        ClusterFile file = script.cluster().getClusterFile();
+        HttpRequest request = HttpRequest.newBuilder(
+                        file.getAdminUrls().getFirst().resolve(path))
+                .header("Authorization", "bearer " + file.readAdminToken())
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            assertThat(http.send(request, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(expectedStatus);
         }
     }
 

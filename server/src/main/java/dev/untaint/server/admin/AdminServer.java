@@ -6,6 +6,7 @@ import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.replica.NodeReplicas;
+import dev.untaint.transport.ProcessLimits;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
@@ -27,6 +28,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 public final class AdminServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
     private static final long MAX_BODY_BYTES = 16 << 20;
+    private static final long MAX_UPLOAD_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     /** Jetty's status for closing the connection without the last chunk. */
     private static final int ABORT_STATUS = -1;
@@ -48,7 +50,10 @@ public final class AdminServer implements AutoCloseable {
             AdminTls.configureServer(config, cluster.get(), replicas.getNodeName());
             ConsoleFiles.register(config);
             ResponseFraming.register(config, replicas.getDataDirectory());
+            HeadRequests.register(config);
             registerRoutes(config.routes, cluster);
+            new ConnectionLimiter(ProcessLimits.getMaxHttpConnections(), MAX_BODY_BYTES, MAX_UPLOAD_BYTES)
+                    .register(config);
         });
     }
 

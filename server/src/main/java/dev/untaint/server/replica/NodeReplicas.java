@@ -268,6 +268,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     /** Blocks until the owner thread has filled the page. */
     public MetricsPage createMetricsPage() {
         MetricsPage page = new MetricsPage(getProblem().isEmpty());
+        host.getCertificates().findExpiry().ifPresent(page::addCertificateExpiry);
         page.addGauge("history_bytes", (double) getHistoryBytes());
         host.getLoop().run(() -> {
             replicas.forEach(replica -> LogNodeMetrics.addReplica(page, replica.name, replica.log));
@@ -281,6 +282,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     /** Returns why this node is not a working member of its groups, or an empty string. */
     public String getProblem() {
+        return host.getCertificates().findError().orElseGet(this::getReplicaError);
+    }
+
+    private String getReplicaError() {
         String loss = losses.getProblem();
         if (!loss.isEmpty()) {
             return loss;

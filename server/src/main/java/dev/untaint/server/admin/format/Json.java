@@ -7,6 +7,7 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Base64;
@@ -14,7 +15,9 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -81,8 +84,18 @@ public final class Json {
         return MAPPER.readValue(line, ObjectNode.class);
     }
 
-    /** Reads a call's body, and refuses one that is empty or null. */
+    /** Reads a call's body, and refuses one that is empty or null, or whose text would change when it is stored. */
     public static <T> T readBody(Context context, Class<T> type) {
+        try (JsonParser parser = MAPPER.reader()
+                .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .createParser(context.bodyAsBytes())) {
+            CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+            while (parser.nextToken() != null) {
+                if (!encoder.canEncode(parser.getString())) {
+                    throw ApiException.createInvalid("a string of the body has an unpaired surrogate");
+                }
+            }
+        }
         T body = MAPPER.readValue(context.bodyAsBytes(), type);
         if (body == null) {
             throw ApiException.createInvalid("the body must be a JSON object");
