@@ -74,5 +74,5 @@ public sealed interface InspectionMessage extends Message {
     }
 
     /** The counts since the start of the shard's process, at its {@code monotonicMillis}. */
-    record Counters(long monotonicMillis, long requests, long calls, long lostQueryReads) {}
+    record Counters(long monotonicMillis, long requests, long calls) {}
 }

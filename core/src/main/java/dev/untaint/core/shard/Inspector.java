@@ -27,10 +27,14 @@ final class Inspector {
     private static final int MAX_ACTIVE_INSPECTIONS = 64;
     private static final long FLUSH_POLL_MILLIS = 20;
     private static final long FLUSH_TIMEOUT_MILLIS = 1_000;
+    private static final long STORE_TIMEOUT_MILLIS = 5_000;
 
     private final Session session;
     private final ShardContext context;
     private int activeCount;
+
+    /** The end of the stream at the last flush. No key is evaluated on a store that lacks it. */
+    private long flushPosition;
 
     Inspector(Session session, ShardContext context) {
         this.session = session;
@@ -48,18 +52,27 @@ final class Inspector {
                 () -> evaluateKeys(question, keys -> sendAnswer(senderNodeId, question, recordedBeforeMillis, keys));
         if (question.flush()) {
             session.queryBuffer.flush();
-            awaitFlush(session.stream.getLastPosition(), now + FLUSH_TIMEOUT_MILLIS, answer);
+            flushPosition = session.stream.getLastPosition();
+        }
+        if (question.flush() || !question.keys().isEmpty()) {
+            awaitFlush(
+                    flushPosition,
+                    now + (question.flush() ? FLUSH_TIMEOUT_MILLIS : STORE_TIMEOUT_MILLIS),
+                    question.keys().isEmpty(),
+                    answer);
         } else {
             answer.run();
         }
     }
 
-    private void awaitFlush(long position, long deadlineMillis, Runnable action) {
-        boolean flushed = !session.queryBuffer.isCompressing() && session.storeWriter.getAppliedPosition() >= position;
-        if (flushed || context.getMonotonicMillis() >= deadlineMillis) {
-            session.stream.runWhenDurable(session.stream.getLastPosition(), action);
+    private void awaitFlush(long position, long deadlineMillis, boolean answersAtDeadline, Runnable action) {
+        boolean expired = context.getMonotonicMillis() >= deadlineMillis;
+        if (session.storeWriter.getAppliedPosition() >= position || (expired && answersAtDeadline)) {
+            session.stream.runWhenDurable(position, action);
+        } else if (expired) {
+            activeCount--;
         } else {
-            session.schedule(FLUSH_POLL_MILLIS, () -> awaitFlush(position, deadlineMillis, action));
+            session.schedule(FLUSH_POLL_MILLIS, () -> awaitFlush(position, deadlineMillis, answersAtDeadline, action));
         }
     }
 
@@ -114,8 +127,7 @@ final class Inspector {
         Counters counters = new Counters(
                 context.getMonotonicMillis(),
                 counts.getOrDefault(Counter.REQUESTS_ADMITTED, 0L),
-                counts.getOrDefault(Counter.CALLS, 0L),
-                counts.getOrDefault(Counter.QUERY_READS_LOST, 0L));
+                counts.getOrDefault(Counter.CALLS, 0L));
         List<EffectState> effects =
                 question.effects().stream().map(this::getEffectState).toList();
         context.environment

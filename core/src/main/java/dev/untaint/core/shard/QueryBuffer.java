@@ -43,10 +43,6 @@ final class QueryBuffer {
         this.context = context;
     }
 
-    boolean isCompressing() {
-        return !batches.isEmpty();
-    }
-
     void add(QueryRead read) {
         if (reads.getReadCount() == 0) {
             flushMillis = context.getMonotonicMillis() + FLUSH_MILLIS;

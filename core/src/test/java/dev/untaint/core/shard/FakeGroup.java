@@ -5,6 +5,7 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.lineage.Lineage;
+import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Append;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeGroup {
     final List<StreamRecord> records = new ArrayList<>();
     final List<StreamMessage.ShardStatus> statuses = new ArrayList<>();
+    final List<Long> inspectionIds = new ArrayList<>();
     final List<StreamMessage.Lookup> lookups = new ArrayList<>();
     final Set<Long> undoneIds = new HashSet<>();
     StreamSummary summary = StreamSummary.EMPTY;
@@ -61,6 +63,10 @@ final class FakeGroup {
     }
 
     void receive(int nodeId, Message message) {
+        if (message instanceof InspectionMessage.Inspected answer) {
+            inspectionIds.add(answer.inspectionId());
+            return;
+        }
         if (NodeIds.getReplica(nodeId) != leaderReplica) {
             shard.accept(nodeId, new StreamMessage.NotLeader(leaderReplica));
             return;
