@@ -15,6 +15,7 @@
     <module>transport</module>
     <module>metrics</module>
     <module>rocksdb</module>
+    <module>faults</module>
     <module>runtime</module>
     <module>replication</module>
     <module>history</module>
@@ -32,6 +33,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <test.fileSystemOption/>
   </properties>
   <dependencyManagement>
     <dependencies>
@@ -59,6 +61,12 @@
         <groupId>dev.untaint</groupId>
         <artifactId>untaint-transport</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-faults</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.untaint</groupId>
@@ -288,7 +296,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
-            <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Duntaint.portPartition=${surefire.forkNumber}</argLine>
+            <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Duntaint.portPartition=${surefire.forkNumber} ${test.fileSystemOption}</argLine>
             <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
           </configuration>
         </plugin>

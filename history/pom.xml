@@ -8,6 +8,9 @@
   </parent>
   <artifactId>untaint-history</artifactId>
   <description>The history store of a log node.</description>
+  <properties>
+    <test.fileSystemOption>-Djava.nio.file.spi.DefaultFileSystemProvider=dev.untaint.faults.FaultyFileSystemProvider</test.fileSystemOption>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
@@ -20,6 +23,10 @@
     <dependency>
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-rocksdb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
     </dependency>
   </dependencies>
 </project>

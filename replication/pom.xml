@@ -8,6 +8,9 @@
   </parent>
   <artifactId>untaint-replication</artifactId>
   <description>The replicated log, on Apache Ratis.</description>
+  <properties>
+    <test.fileSystemOption>-Djava.nio.file.spi.DefaultFileSystemProvider=dev.untaint.faults.FaultyFileSystemProvider</test.fileSystemOption>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
@@ -30,6 +33,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
     </dependency>
   </dependencies>
 </project>

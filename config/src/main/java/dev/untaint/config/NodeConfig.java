@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -62,6 +63,17 @@ public sealed interface NodeConfig permits LogNodeConfig, ServiceNodeConfig {
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create data_directory " + dataDirectory() + ": " + e, e);
+        }
+        try {
+            dataDirectory()
+                    .getFileSystem()
+                    .provider()
+                    .checkAccess(dataDirectory(), AccessMode.WRITE, AccessMode.EXECUTE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "data_directory %s is not writable by user %s: %s"
+                            .formatted(dataDirectory(), System.getProperty("user.name"), e),
+                    e);
         }
     }
 

@@ -4,6 +4,7 @@ import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
+import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,13 +42,17 @@ public record ClusterDirectory(Path path) {
         }
     }
 
-    /** Creates the files, or opens an existing cluster if it differs from {@code spec} in JVM options at most. */
+    /**
+     * Creates the files, or opens an existing cluster if it differs from {@code spec} in JVM options at most. A copied
+     * or moved directory gets paths of its own.
+     */
     public static ClusterDirectory create(Path directory, ClusterSpec spec) {
         try {
             ClusterDirectory created =
                     new ClusterDirectory(Files.createDirectories(directory).toRealPath());
             if (exists(directory)) {
                 created.requireSameShape(spec);
+                created.relocateFiles();
                 ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
             } else {
                 ClusterFile clusterFile = ClusterLayout.createClusterFile(spec, created.path);
@@ -72,8 +77,14 @@ public record ClusterDirectory(Path path) {
         return path.resolve("logs").resolve(nodeName + ".log");
     }
 
+    /** Throws if the directory was copied or moved, and {@link #create} has not been called since. */
     public ClusterFile readClusterFile() {
-        return ClusterFile.read(getClusterFilePath());
+        ClusterFile file = ClusterFile.read(getClusterFilePath());
+        Relocation relocation = Relocation.find(this, file);
+        if (relocation != null) {
+            throw new InvalidConfigException(relocation.describeProblem());
+        }
+        return file;
     }
 
     /** Returns whether the cluster was created here, so that its nodes can be started here. */
@@ -84,6 +95,19 @@ public record ClusterDirectory(Path path) {
     public ClusterSpec readSpec() {
         return ConfigJson.convert(
                 Settings.addDefaults(ConfigJson.readObject(path.resolve(SPEC_FILE_NAME))), ClusterSpec.class);
+    }
+
+    private void relocateFiles() throws IOException {
+        ClusterFile file = ClusterFile.read(getClusterFilePath());
+        Relocation relocation = Relocation.find(this, file);
+        if (relocation != null) {
+            ClusterFile relocated = relocation.relocatePaths(file);
+            if (relocation.isCopy()) {
+                // Both have the same ports, so only the token keeps a command for one from changing the other.
+                writeToken(relocated.adminTokenFile());
+            }
+            relocated.write(getClusterFilePath());
+        }
     }
 
     private void requireSameShape(ClusterSpec spec) {

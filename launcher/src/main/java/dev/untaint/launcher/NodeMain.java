@@ -8,6 +8,7 @@ import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.runtime.ShardServer;
 import dev.untaint.server.LogNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -33,7 +34,10 @@ public final class NodeMain {
 
     /** Starts a node and blocks until the JVM exits. */
     public static void run(Path clusterFile, String nodeName) throws IOException, InterruptedException {
-        ClusterFile cluster = ClusterFile.read(clusterFile);
+        ClusterFile cluster = clusterFile.endsWith(ClusterFile.FILE_NAME) && Files.exists(clusterFile)
+                ? ClusterDirectory.open(clusterFile.toAbsolutePath().resolveSibling(""))
+                        .readClusterFile()
+                : ClusterFile.read(clusterFile);
         NodeConfig config = cluster.getNode(nodeName);
         AutoCloseable node = startNode(clusterFile, config, () -> Applications.load(cluster.application()));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));

@@ -41,8 +41,9 @@ final class Quarantine {
      * @param isTorn whether a crash during the last write explains the damage, so that nothing acknowledged is lost
      */
     void addFile(Path file, boolean isTorn) throws IOException {
+        Path target = createTarget(file, isTorn ? TORN_SUFFIX : "");
         try {
-            Files.createLink(createTarget(file, isTorn ? TORN_SUFFIX : ""), file);
+            Files.createLink(target, file);
         } catch (FileAlreadyExistsException _) {
             // An earlier attempt failed after this step.
         }

@@ -417,6 +417,7 @@ final class ReplicaSupervisor implements RaftReplica {
             case GET_STATUS -> getStatus().sendReply(connection);
             case FOLLOW_LEADER -> lineage.handleLeader(connection, lineage.createStatus(requireSession()::getStatus));
             case ACCEPT_LOSS -> lineage.handleAcceptance(connection, getStatus());
+            case CHECK_INTEGRITY -> quarantine.handleIntegrityCheck(requireSession(), connection);
             case OFFER_CHECKPOINT -> {
                 // Without a session, the supervisor may be replacing the files that a fetch uses.
                 requireSession();

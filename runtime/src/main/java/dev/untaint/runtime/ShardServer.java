@@ -138,6 +138,7 @@ public final class ShardServer implements AutoCloseable {
         RocksStore feeds = new RocksStore(node.dataDirectory().resolve("feed"), cluster.clusterId(), node.shardId());
         feedStore = feeds;
         feeds.wipe();
+        feeds.deleteDiscardedData();
         ServiceHost code = new ServiceHost(
                 service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
         loop.run(() -> adapter.start(new Shard(

@@ -7,6 +7,7 @@ import dev.untaint.server.replica.NodeReplicas;
 import dev.untaint.transport.NodeHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,7 +29,12 @@ public final class LogNode implements AutoCloseable {
             return node;
         } catch (IOException error) {
             node.close();
-            throw new UncheckedIOException(error.getMessage(), error);
+            // The message of a FileSystemException may be only a path, with the reason in its class.
+            throw new UncheckedIOException(
+                    error instanceof FileSystemException
+                            ? "cannot use data_directory " + config.dataDirectory() + ": " + error
+                            : error.getMessage(),
+                    error);
         } catch (RuntimeException error) {
             node.close();
             throw error;

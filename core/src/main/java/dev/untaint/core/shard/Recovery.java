@@ -156,8 +156,13 @@ final class Recovery {
         if (position < endPosition) {
             requestPage(null);
         } else {
-            session.storeWriter.submit(() -> RecoveredState.read(context.store), session.guard(session::onRecovered));
+            session.storeWriter.submit(this::readState, session.guard(session::onRecovered));
         }
+    }
+
+    private RecoveredState readState() {
+        context.store.deleteDiscardedData();
+        return RecoveredState.read(context.store);
     }
 
     private void requestPage(byte @Nullable [] baseCursor) {

@@ -359,11 +359,12 @@ public final class Shard {
         context.events.execute(() -> receipts.loadReceipt(this::requestStream));
         if (error instanceof FailedStoreException) {
             LOG.error("{} reopens its store", context.info.getName(), error);
+            storeWriter.reopenStore();
             restartSession("had an I/O error in its store");
             return;
         }
         LOG.error("{} has a corrupt store, and rebuilds it from the log", context.info.getName(), error);
-        storeWriter.wipe();
+        storeWriter.discardData();
         restartSession("has a corrupt store");
     }
 

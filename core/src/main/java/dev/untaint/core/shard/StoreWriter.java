@@ -124,11 +124,28 @@ final class StoreWriter {
         onNextWrite = action;
     }
 
+    void reopenStore() {
+        submit(
+                () -> {
+                    context.store.reopen();
+                    return 0L;
+                },
+                position -> appliedPosition = position);
+    }
+
+    void discardData() {
+        emptyStore(context.store::discardData);
+    }
+
     void wipe() {
+        emptyStore(context.store::wipe);
+    }
+
+    private void emptyStore(Runnable action) {
         context.count(Counter.STORE_WIPES);
         submit(
                 () -> {
-                    context.store.wipe();
+                    action.run();
                     return 0L;
                 },
                 position -> appliedPosition = position);

@@ -2,7 +2,7 @@ package dev.untaint.core.store;
 
 /**
  * An I/O error has stopped the store, whose files may be intact. It refuses all calls until {@link
- * Store#getAppliedPosition} has opened it again, as after a crash.
+ * Store#reopen}.
  */
 public final class FailedStoreException extends RuntimeException {
     private static final long serialVersionUID = 1;

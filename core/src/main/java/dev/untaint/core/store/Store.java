@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any thread may read, also during a write or a wipe. Writes and wipes come from background threads, one at a time.
  * A crash may lose any suffix of the writes, so they need no fsync. Each method throws {@link CorruptStoreException}
- * if the data is damaged. A write that throws anything else, as on a full disk, is retried. Keys that start with a
- * zero byte are free for the implementation's own use.
+ * if the data is damaged, and {@link FailedStoreException} after an I/O error. A write that throws anything else, as on
+ * a full disk, is retried. Keys that start with a zero byte are free for the implementation's own use.
  */
 public interface Store {
     /** Returns the {@code appliedPosition} of the last write, or 0 if the store is empty. */
@@ -40,6 +40,17 @@ public interface Store {
 
     /** Deletes everything but the receipt, even if the data is damaged. */
     void wipe();
+
+    /** Ends a {@link FailedStoreException}. Like a crash, it may lose a suffix of the writes. */
+    default void reopen() {}
+
+    /** Like {@link #wipe}, but keeps the files, which may be the last copy, until {@link #deleteDiscardedData}. */
+    default void discardData() {
+        wipe();
+    }
+
+    /** Call it once the store has been rebuilt. */
+    default void deleteDiscardedData() {}
 
     /** Returns the last saved receipt, or null if there is none or it is corrupt. */
     byte @Nullable [] readReceipt();

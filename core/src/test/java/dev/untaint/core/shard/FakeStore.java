@@ -1,6 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
@@ -15,10 +16,13 @@ final class FakeStore implements Store {
     InMemoryStore contents = new InMemoryStore();
     boolean corrupt;
     boolean full;
+    boolean failed;
+    int wipeCount;
     int readCount;
 
     @Override
     public long getAppliedPosition() {
+        checkRunning();
         return contents.getAppliedPosition();
     }
 
@@ -40,6 +44,7 @@ final class FakeStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations, long appliedPosition) {
+        checkRunning();
         if (full) {
             throw new UncheckedIOException(new IOException("no space left"));
         }
@@ -49,10 +54,23 @@ final class FakeStore implements Store {
     @Override
     public void wipe() {
         corrupt = false;
+        wipeCount++;
         contents.wipe();
     }
 
+    @Override
+    public void reopen() {
+        failed = false;
+    }
+
+    private void checkRunning() {
+        if (failed) {
+            throw new FailedStoreException("Input/output error", new IOException());
+        }
+    }
+
     private void checkIntact() {
+        checkRunning();
         if (corrupt) {
             throw new CorruptStoreException("checksum mismatch", new IOException());
         }

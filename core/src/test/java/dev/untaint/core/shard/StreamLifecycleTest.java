@@ -111,6 +111,21 @@ class StreamLifecycleTest extends ShardFixture {
     }
 
     @Test
+    void storeWithAnIoErrorIsReopenedAndNotWiped() {
+        submit("k", "increment");
+        store.failed = true;
+        advance(1_000);
+        assertThat(store.failed).isFalse();
+        assertValue("k", 1);
+
+        store.failed = true;
+        crashAndRestart();
+        advance(1_000);
+        assertValue("k", 1);
+        assertThat(store.wipeCount).isZero();
+    }
+
+    @Test
     void unexpectedExceptionDiscardsTheSessionAndReleasesItsKeys() {
         submit("k", "increment");
         service.define("defective", step -> {

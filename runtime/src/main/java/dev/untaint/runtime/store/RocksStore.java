@@ -1,6 +1,7 @@
 package dev.untaint.runtime.store;
 
 import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
@@ -14,19 +15,16 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * A {@link Store} in a directory, with RocksDB's block checksums. Thread-safe.
  *
  * <p>Every write also saves the applied position and an identity: the format version, the cluster and the shard. A
- * directory with another identity is set aside. A database that cannot be opened is deleted, since the log can rebuild
- * it. The database is created by the first write, so a shard also starts on a full disk.
+ * directory with another identity is set aside. A corrupt database is discarded, and one with an I/O error stays as it
+ * is. The database is created by the first write, so a shard also starts on a full disk.
  */
 public final class RocksStore implements Store, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
@@ -46,6 +44,8 @@ public final class RocksStore implements Store, AutoCloseable {
     private final Path directory;
     private final byte[] identity;
     private final ReceiptFile receiptFile;
+    private final DatabaseFiles files;
+    private final StoreFailures failures;
     private final DatabaseOptions options = new DatabaseOptions();
 
     /** Held exclusively to replace the database, whose native memory must not be freed under a reader. */
@@ -59,9 +59,11 @@ public final class RocksStore implements Store, AutoCloseable {
         this.directory = directory;
         this.identity = (StoreLayout.FORMAT_VERSION + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8);
         receiptFile = new ReceiptFile(directory, identity);
+        files = new DatabaseFiles(directory, receiptFile.getPath());
+        failures = new StoreFailures(directory);
         if (receiptFile.isForeign()) {
             setAside();
-        } else if (Files.exists(directory)) {
+        } else if (!Files.notExists(directory)) {
             openExisting();
         }
     }
@@ -129,15 +131,34 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void wipe() {
+        removeDatabase(files::deleteFiles);
+    }
+
+    @Override
+    public void reopen() {
         lock.writeLock().lock();
         try {
-            if (!closed) {
+            if (!closed && failures.findFailure() instanceof FailedStoreException) {
                 closeDatabase();
-                deleteDatabaseFiles();
+                failures.clearFailure();
+                openExisting();
+            }
+            if (failures.findFailure() instanceof FailedStoreException failure) {
+                throw new UncheckedIOException(failure.getMessage(), new IOException(failure));
             }
         } finally {
             lock.writeLock().unlock();
         }
+    }
+
+    @Override
+    public void discardData() {
+        removeDatabase(files::discardFiles);
+    }
+
+    @Override
+    public void deleteDiscardedData() {
+        files.deleteDiscardedFiles();
     }
 
     @Override
@@ -184,8 +205,9 @@ public final class RocksStore implements Store, AutoCloseable {
 
     private void openExisting() {
         try {
-            database = RocksDB.open(options.getOptions(), directory.toString());
-            byte[] metadata = get(METADATA_KEY);
+            RocksDB opened = RocksDB.open(options.getOptions(), directory.toString());
+            database = opened;
+            byte[] metadata = opened.get(METADATA_KEY);
             if (metadata != null
                     && metadata.length >= Long.BYTES
                     && Arrays.equals(metadata, Long.BYTES, metadata.length, identity, 0, identity.length)) {
@@ -194,15 +216,31 @@ public final class RocksStore implements Store, AutoCloseable {
             if (metadata != null) {
                 setAside();
             }
-        } catch (RocksDBException | CorruptStoreException e) {
-            LOG.warn("Discarding {}: {}", directory, e.getMessage());
+            wipe();
+        } catch (RocksDBException e) {
+            if (failures.recordError(e) instanceof CorruptStoreException) {
+                LOG.warn("Discarding {}: {}", directory, e.getMessage());
+                discardData();
+            }
         }
-        wipe();
+    }
+
+    private void removeDatabase(Runnable removal) {
+        lock.writeLock().lock();
+        try {
+            if (!closed) {
+                closeDatabase();
+                removal.run();
+                failures.clearFailure();
+            }
+        } finally {
+            lock.writeLock().unlock();
+        }
     }
 
     /** Only the one writer calls this. It starts by deleting whatever a failed wipe or creation left. */
     private RocksDB createDatabase() throws RocksDBException {
-        deleteDatabaseFiles();
+        files.deleteFiles();
         try {
             Files.createDirectories(directory);
         } catch (IOException e) {
@@ -221,35 +259,25 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
-    private void deleteDatabaseFiles() {
-        if (!Files.exists(directory)) {
-            return;
-        }
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                if (!path.equals(directory) && !path.equals(receiptFile.getPath())) {
-                    Files.delete(path);
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot delete " + directory, e);
-        }
-    }
-
     private byte @Nullable [] access(DatabaseAction action) {
         lock.readLock().lock();
         try {
             if (closed) {
                 throw new IllegalStateException("the store in " + directory + " is closed");
             }
+            RuntimeException failure = failures.findFailure();
+            if (failure != null) {
+                throw failure;
+            }
             return action.run(database);
         } catch (RocksDBException e) {
-            // RocksDB resumes by itself once there is space. After any other error only a rebuild is sure to help.
-            String message = "the store in " + directory + " failed: " + e.getMessage();
-            boolean diskFull = e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
-            throw diskFull
-                    ? new UncheckedIOException(message, new IOException(e))
-                    : new CorruptStoreException(message, e);
+            if (!StoreFailures.isDiskFull(e)) {
+                throw failures.recordError(e);
+            }
+            // RocksDB resumes once there is space. Writes come from a log that covers the discarded data.
+            files.deleteDiscardedFiles();
+            throw new UncheckedIOException(
+                    "the store in " + directory + " failed: " + e.getMessage(), new IOException(e));
         } finally {
             lock.readLock().unlock();
         }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,6 +126,67 @@ class RocksStoreTest {
             assertThatThrownBy(() -> store.getAll(List.of(KEY, laterKey))).isInstanceOf(CorruptStoreException.class);
             store.wipe();
             assertEmptyAndWritable(store);
+        }
+    }
+
+    @Test
+    void ioErrorAtTheOpenDeletesNothing() throws IOException {
+        writeEntry();
+        Path lock = directory.resolve("store/LOCK");
+        Files.delete(lock);
+        Files.createDirectory(lock);
+        try (RocksStore store = open()) {
+            assertThatThrownBy(store::getAppliedPosition).isInstanceOf(FailedStoreException.class);
+            assertThatThrownBy(() -> store.write(List.of(), 8)).isInstanceOf(FailedStoreException.class);
+            assertThatThrownBy(store::reopen).isInstanceOf(UncheckedIOException.class);
+            Files.delete(lock);
+            store.reopen();
+            assertThat(store.getAppliedPosition()).isEqualTo(7);
+            assertThat(store.get(KEY)).isEqualTo(VALUE);
+        }
+    }
+
+    @Test
+    void failedFlushStopsTheStoreUntilItIsReopened() throws IOException {
+        writeEntry();
+        try (RocksStore store = open()) {
+            // RocksDB writes from native code, so the names of its next table files are taken.
+            List<Path> takenNames = new ArrayList<>();
+            for (int number = 0; number < 100; number++) {
+                Path file = directory.resolve("store/%06d.sst".formatted(number));
+                if (Files.notExists(file)) {
+                    takenNames.add(Files.createDirectory(file));
+                }
+            }
+            assertThatThrownBy(() -> {
+                        for (int position = 8; position < 200; position++) {
+                            store.write(List.of(new Mutation(KEY, new byte[1 << 20])), position);
+                        }
+                    })
+                    .isInstanceOf(FailedStoreException.class);
+            assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(FailedStoreException.class);
+            for (Path path : takenNames) {
+                Files.deleteIfExists(path);
+            }
+
+            store.reopen();
+
+            assertThat(store.getAppliedPosition()).isEqualTo(7);
+            assertThat(store.get(KEY)).isEqualTo(VALUE);
+            store.write(List.of(), 8);
+        }
+    }
+
+    @Test
+    void keepsCorruptFilesUntilTheStoreIsRebuilt() throws IOException {
+        writeEntry();
+        flipBit("MANIFEST", 10);
+        try (RocksStore store = open()) {
+            store.wipe();
+            assertEmptyAndWritable(store);
+            assertThat(directory.resolve("store.damaged")).isDirectoryRecursivelyContaining("glob:**.sst");
+            store.deleteDiscardedData();
+            assertThat(directory.resolve("store.damaged")).doesNotExist();
         }
     }
 
