@@ -3,6 +3,7 @@ package dev.untaint.launcher;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.core.loss.LogIds;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,9 @@ import java.util.function.Predicate;
 public final class LocalCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration START_PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+    /** A shard still reports that its group has stopped while that resumes. */
+    private static final Duration STOPPED_GROUP_TIMEOUT = Duration.ofSeconds(15);
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     /** Bounds the shards that start at once, so that each of a thousand JVMs still starts in seconds. */
@@ -61,7 +65,10 @@ public final class LocalCluster {
         return clusterFile;
     }
 
-    /** Starts every stopped node and returns when all serve. On failure it kills the nodes that it started. */
+    /**
+     * Starts every stopped node and returns when all serve. On failure it kills the nodes that it started, unless a log
+     * group has stopped for a loss: accepting that needs them.
+     */
     public void up() throws InterruptedException {
         up(node -> true);
     }
@@ -69,11 +76,16 @@ public final class LocalCluster {
     /** Like {@link #up()}, for the selected nodes only, such as those of one host. */
     public void up(Predicate<NodeConfig> selection) throws InterruptedException {
         List<ProcessHandle> started = new ArrayList<>();
+        Optional<String> stopReason;
         try {
-            startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), started);
+            stopReason =
+                    startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), started);
         } catch (RuntimeException | InterruptedException e) {
             killAll(started);
             throw e;
+        }
+        if (stopReason.isPresent()) {
+            throw new LaunchException("the nodes keep running, but " + stopReason.get());
         }
     }
 
@@ -126,7 +138,9 @@ public final class LocalCluster {
         return new NodeProcess(directory, clusterFile.getNode(name));
     }
 
-    private void startAndAwait(List<NodeConfig> nodes, List<ProcessHandle> started) throws InterruptedException {
+    /** Returns empty when all {@code nodes} serve, or else the reason of a log group that has stopped for a loss. */
+    private Optional<String> startAndAwait(List<NodeConfig> nodes, List<ProcessHandle> started)
+            throws InterruptedException {
         ClusterSpec spec = directory.readSpec();
         Readiness readiness = new Readiness(clusterFile);
         // Log nodes wait for each other and shards wait for them, so they start first and all at once.
@@ -134,7 +148,7 @@ public final class LocalCluster {
                 .sorted(Comparator.comparing(node -> !(node instanceof LogNodeConfig)))
                 .toList());
         Map<NodeProcess, ProcessHandle> starting = new LinkedHashMap<>();
-        Instant deadline = Instant.now().plus(START_PROGRESS_TIMEOUT);
+        Instant progressTime = Instant.now();
         while (!queued.isEmpty() || !starting.isEmpty()) {
             while (queued.peek() instanceof LogNodeConfig
                     || (!queued.isEmpty() && starting.size() < MAX_STARTING_SHARDS)) {
@@ -146,14 +160,23 @@ public final class LocalCluster {
             }
             Thread.sleep(POLL_INTERVAL);
             starting.forEach(LocalCluster::requireAlive);
-            if (starting.keySet().removeIf(node -> readiness.isReady(node.getNode()))) {
-                deadline = Instant.now().plus(START_PROGRESS_TIMEOUT);
-            } else if (Instant.now().isAfter(deadline)) {
+            for (NodeProcess node : List.copyOf(starting.keySet())) {
+                Optional<String> error = readiness.findError(node.getNode());
+                if (error.isEmpty()) {
+                    starting.remove(node);
+                    progressTime = Instant.now();
+                } else if (error.get().contains(LogIds.ACCEPT_LOSS_COMMAND)
+                        && Instant.now().isAfter(progressTime.plus(STOPPED_GROUP_TIMEOUT))) {
+                    return error;
+                }
+            }
+            if (Instant.now().isAfter(progressTime.plus(START_PROGRESS_TIMEOUT))) {
                 NodeProcess node = starting.keySet().iterator().next();
                 throw new LaunchException("node %s did not become ready within %d s; %s"
                         .formatted(node.getNode().name(), START_PROGRESS_TIMEOUT.toSeconds(), node.describeLogTail()));
             }
         }
+        return Optional.empty();
     }
 
     private static void requireAlive(NodeProcess node, ProcessHandle process) {

@@ -5,11 +5,15 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Probes a node's {@code /health/ready} endpoint. */
 final class Readiness {
@@ -25,6 +29,11 @@ final class Readiness {
     }
 
     boolean isReady(NodeConfig node) {
+        return findError(node).isEmpty();
+    }
+
+    /** Returns why the node is not ready. */
+    Optional<String> findError(NodeConfig node) {
         try {
             HttpURLConnection connection = (HttpURLConnection)
                     node.getBaseUrl().resolve("/health/ready").toURL().openConnection(Proxy.NO_PROXY);
@@ -34,12 +43,24 @@ final class Readiness {
             connection.setConnectTimeout(TIMEOUT_MILLIS);
             connection.setReadTimeout(TIMEOUT_MILLIS);
             try {
-                return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+                int status = connection.getResponseCode();
+                if (status == HttpURLConnection.HTTP_OK) {
+                    return Optional.empty();
+                }
+                try (InputStream body = connection.getErrorStream()) {
+                    return Optional.of(
+                            body == null
+                                    ? "HTTP " + status
+                                    : JsonMapper.shared()
+                                            .readTree(body)
+                                            .path("message")
+                                            .asString());
+                }
             } finally {
                 connection.disconnect();
             }
-        } catch (IOException e) {
-            return false;
+        } catch (IOException | JacksonException e) {
+            return Optional.of(e.toString());
         }
     }
 }

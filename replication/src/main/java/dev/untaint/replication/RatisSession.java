@@ -173,7 +173,9 @@ final class RatisSession implements Closeable {
     void handleRequestVote(PeerConnection connection) throws IOException {
         RequestVoteRequestProto request = connection.readMessage(RequestVoteRequestProto.parser());
         context.guard().checkCandidate(request);
-        RequestVoteReplyProto reply = server.requestVote(request);
+        // Ratis ignores a voter that reports an empty log. The guard has already decided that this one may vote.
+        RequestVoteReplyProto reply =
+                server.requestVote(request).toBuilder().clearLastEntry().build();
         connection.beginReply();
         connection.writeMessage(reply);
     }

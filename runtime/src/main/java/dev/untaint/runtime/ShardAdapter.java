@@ -102,6 +102,9 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     public Optional<String> findReadinessError() {
         return certificates
                 .findError()
+                .or(() -> Optional.ofNullable(shard)
+                        .map(Shard::getGroupStopReason)
+                        .filter(reason -> !reason.isEmpty()))
                 .or(() -> shard != null && shard.isServing()
                         ? Optional.empty()
                         : Optional.of("the shard is recovering, draining or has no lease"));

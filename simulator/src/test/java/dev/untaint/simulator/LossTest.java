@@ -12,6 +12,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.AdminToken;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
@@ -33,6 +34,7 @@ import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -241,6 +243,33 @@ class LossTest {
         scenario.runCommand(FORGER, key, add(1));
         runRepair(1_000, 1);
         assertValue(key, 500);
+    }
+
+    @Test
+    void splitInProgressForgetsWhatItsSourceHasLost() {
+        List<ServiceKey> keys = IntStream.range(0, 8)
+                .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
+                .toList();
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        keys.forEach(key -> scenario.runCommand(USER, key, set(500)));
+        var reports = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.GroupReport);
+        ShardInfo added = cluster.startShard(B.service(), 0).getInfo();
+        submit(new MetadataCommand.ChangeLayout(cluster.getTopology().createSplit(1, added)));
+        scenario.runFor(2_000);
+
+        var copies = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.CopyRequest);
+        old.restore();
+        assertStopped(B, 1);
+        old.acceptLoss();
+        scenario.waitUntilServing(B);
+        keys.forEach(key -> scenario.runCommand(USER, key, set(1)));
+        copies.discard();
+        reports.discard();
+        scenario.waitUntil(
+                "the split is complete", () -> !cluster.getDurableState().hasTransfer());
+
+        assertThat(keys).anyMatch(key -> scenario.getShard(key).getInfo().equals(added));
+        keys.forEach(key -> assertValue(key, 1));
     }
 
     private record OtherHistory(GroupBackup group, InMemoryStore store) {}

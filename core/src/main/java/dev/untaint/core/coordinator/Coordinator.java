@@ -94,6 +94,9 @@ public final class Coordinator implements ReplicatedStateMachine {
         for (byte[] encoded : commands) {
             MetadataCommand command = MetadataCommand.CODEC.decode(encoded);
             CommandResult result = state.apply(command);
+            if (command instanceof MetadataCommand.ChangeLineage(LineageCommand.StartBranch _)) {
+                ProgressMonitor.recordCoordinatorChange(state, progressByRepair, node.getMonotonicMillis());
+            }
             if (guard != null && command instanceof MetadataCommand.ChangeLineage(LineageCommand change)) {
                 guard.onApplied(change);
             } else if (resumption != null) {

@@ -111,7 +111,7 @@ final class CoordinatorLeader {
         scheduler.reconcile();
         containmentRuns.reconcile(scheduler::needsRun);
         policy.reconcile();
-        monitor.recordProgress(term.number);
+        monitor.recordProgress();
         sendDirectives(updateWorkShare());
     }
 

@@ -29,22 +29,35 @@ final class ProgressMonitor {
         this.scheduler = scheduler;
     }
 
-    void recordProgress(long term) {
+    /** Followers call this too, so that whichever leads next knows how often the leader has changed. */
+    static void recordCoordinatorChange(
+            MetadataState state, Map<Long, RepairProgress> progressByRepair, long nowMillis) {
+        List<Repair> open = state.getRepairs().stream().filter(Repair::isOpen).toList();
+        progressByRepair.keySet().retainAll(open.stream().map(Repair::id).toList());
+        open.forEach(repair -> getProgress(progressByRepair, repair, nowMillis).recordCoordinatorChange(nowMillis));
+    }
+
+    private static RepairProgress getProgress(
+            Map<Long, RepairProgress> progressByRepair, Repair repair, long nowMillis) {
+        RepairProgress progress = progressByRepair.get(repair.id());
+        if (progress == null || !progress.getState().equals(repair.state())) {
+            progress = new RepairProgress(repair.state(), nowMillis);
+            progressByRepair.put(repair.id(), progress);
+        }
+        return progress;
+    }
+
+    void recordProgress() {
         long now = node.getMonotonicMillis();
         Repair current = state.findCurrent();
         for (Repair repair : state.getRepairs()) {
             if (repair.isOpen()) {
                 // A repair without a run waits for the current one, and progresses with it.
                 Repair working = current != null && scheduler.findRun(repair.id()) == null ? current : repair;
-                RepairProgress progress = progressByRepair.get(repair.id());
-                if (progress == null || !progress.getState().equals(repair.state())) {
-                    progress = new RepairProgress(repair.state(), now);
-                    progressByRepair.put(repair.id(), progress);
-                }
-                progress.recordLeader(Coordinator.METADATA_GROUP_NAME, term, true, now);
+                RepairProgress progress = getProgress(progressByRepair, repair, now);
                 for (ControlMessage.Leader leader : groups.getLeaders()) {
                     progress.recordLeader(
-                            GroupReports.describeGroup(NodeIds.getGroup(leader.nodeId())), leader.term(), false, now);
+                            GroupReports.describeGroup(NodeIds.getGroup(leader.nodeId())), leader.term(), now);
                 }
                 progress.recordWork(measureProgress(working), countSweptFields(working), now);
             } else {

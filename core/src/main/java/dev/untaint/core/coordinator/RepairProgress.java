@@ -5,8 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * When one open repair last made progress, as one replica of the metadata group has seen it in all of its terms as the
- * leader. It is not durable.
+ * When one open repair last made progress, as one replica of the metadata group has seen it. It is not durable.
  *
  * <p>A change of leader discards a run's work, and the next run repeats it. So once a leader has changed repeatedly,
  * only durable results count as progress, until all leaders have lasted for {@link RepairStatus#BLOCKED_MILLIS}.
@@ -35,14 +34,20 @@ final class RepairProgress {
         return state;
     }
 
-    /** Only a replica that leads sees the metadata group's terms, so skipped terms count as changes too. */
-    void recordLeader(String groupName, long term, boolean countSkippedTerms, long nowMillis) {
+    void recordLeader(String groupName, long term, long nowMillis) {
         Leadership last = leaderships.putIfAbsent(groupName, new Leadership(term, 0));
         if (last != null && term > last.term) {
-            long changeCount = last.changeCount + (countSkippedTerms ? term - last.term : 1);
-            leaderships.put(groupName, new Leadership(term, changeCount));
+            leaderships.put(groupName, new Leadership(term, last.changeCount + 1));
             leaderChangeMillis = nowMillis;
         }
+    }
+
+    void recordCoordinatorChange(long nowMillis) {
+        leaderships.merge(
+                Coordinator.METADATA_GROUP_NAME,
+                new Leadership(0, 1),
+                (last, _) -> new Leadership(0, last.changeCount + 1));
+        leaderChangeMillis = nowMillis;
     }
 
     /** {@code nextActivity} changes with any work, and {@code nextSweptFields} grows with durable work. */

@@ -6,6 +6,7 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.KeyFilter;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.CopyCursor;
 import dev.untaint.core.message.CopyPage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
@@ -105,10 +106,16 @@ final class CopySource {
         if (reading || transfer == null || transfer.id() != request.transferId()) {
             return;
         }
+        long acceptedMillis = term.state.getLineage().getAcceptance().timeMillis();
         Consumer<CopyPage> reply = page -> term.node.send(
                 senderNodeId,
                 new ControlMessage.CopyReply(
-                        transfer.id(), request.pageIndex(), term.node.getClusterMillisOrUnknown(), page));
+                        transfer.id(),
+                        request.pageIndex(),
+                        Math.max(
+                                term.node.getClusterMillisOrUnknown(),
+                                Math.max(acceptedMillis, request.lastReplyMillis())),
+                        page));
         Closure missing = term.state.getSavedClosures().stream()
                 .filter(closure -> closure.epoch() <= request.maxEpoch()
                         && !request.closureEpochs().contains(closure.epoch()))
@@ -116,7 +123,9 @@ final class CopySource {
                 .orElse(null);
         GroupLayoutSnapshot.Seal seal = layout.getSeal();
         int shardId = GroupLayout.getSourceShardId(transfer.change());
-        if (missing != null) {
+        if (request.lastReplyMillis() > 0 && request.lastReplyMillis() < acceptedMillis) {
+            reply.accept(new CopyPage.Restart(CopyCursor.START)); // The copy may have records that this log has lost.
+        } else if (missing != null) {
             reply.accept(createClosurePart(missing, request.batchCount()));
         } else if (shardId < 0) {
             reply.accept(addHandover(new CopyPage.Records(new long[0], List.of(), request.cursor(), true, null), seal));

@@ -70,7 +70,8 @@ final class CopyTarget {
                         // A member of the cluster gets later closures by preparing them.
                         transfer.change() instanceof LayoutChange.AddGroup ? Integer.MAX_VALUE : term.state.getEpoch(),
                         copy.members().size(),
-                        copy.cursor()));
+                        copy.cursor(),
+                        copy.sourceMillis()));
     }
 
     void onReply(ControlMessage.CopyReply reply) {
@@ -104,7 +105,11 @@ final class CopyTarget {
                 && layout.getTransfer().change() instanceof LayoutChange.SplitShard split
                 && split.shardId() == shardId;
         if (message instanceof StreamMessage.OpenStream && layout.getTopology().findShard(shardId) == null) {
-            term.node.send(shardId, new StreamMessage.StreamPending(term.number, canPrefetch));
+            // A log that has lost entries may use a stream id again.
+            long copyId = copy == null
+                    ? 0
+                    : copy.streamId() + term.state.getLineage().getAcceptance().timeMillis();
+            term.node.send(shardId, new StreamMessage.StreamPending(term.number, canPrefetch, copyId));
         } else if (message instanceof StreamMessage.Fetch fetch && copy != null && canPrefetch && !fetching) {
             fetchCopy(shardId, copy, fetch);
         }

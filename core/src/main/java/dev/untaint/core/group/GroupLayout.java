@@ -154,7 +154,7 @@ final class GroupLayout {
 
     private void startCopy(long pageCount, CopyCursor cursor) {
         incoming = new IncomingCopy(
-                NodeIds.MAX_SHARDS + copyCount++, history.getEndOffset(), pageCount, 0, 0, cursor, List.of());
+                NodeIds.MAX_SHARDS + copyCount++, history.getEndOffset(), pageCount, 0, 0, cursor, List.of(), 0);
         registerIncomingStream();
     }
 
@@ -197,7 +197,8 @@ final class GroupLayout {
                 if (last) {
                     state.addClosure(part.withContent(members, 0, 0));
                 }
-                advanceCopy(copy, 0, copy.lastPosition(), copy.cursor(), last ? List.of() : members);
+                advanceCopy(
+                        copy, 0, copy.lastPosition(), copy.cursor(), last ? List.of() : members, reply.timeMillis());
             }
             case CopyPage.Records page -> {
                 long byteCount = 0;
@@ -207,7 +208,8 @@ final class GroupLayout {
                     byteCount += page.records().get(index).length;
                     appendRecord(copy, lastPosition, page.records().get(index), reply.timeMillis());
                 }
-                IncomingCopy next = advanceCopy(copy, byteCount, lastPosition, page.cursor(), List.of());
+                IncomingCopy next =
+                        advanceCopy(copy, byteCount, lastPosition, page.cursor(), List.of(), reply.timeMillis());
                 if (page.handover() != null) {
                     completeCopy(next, page.handover(), reply.timeMillis());
                 }
@@ -216,7 +218,12 @@ final class GroupLayout {
     }
 
     private IncomingCopy advanceCopy(
-            IncomingCopy copy, long byteCount, long lastPosition, CopyCursor cursor, List<MemberBatch> members) {
+            IncomingCopy copy,
+            long byteCount,
+            long lastPosition,
+            CopyCursor cursor,
+            List<MemberBatch> members,
+            long sourceMillis) {
         incoming = new IncomingCopy(
                 copy.streamId(),
                 copy.firstOffset(),
@@ -224,7 +231,8 @@ final class GroupLayout {
                 copy.copiedBytes() + byteCount,
                 lastPosition,
                 cursor,
-                members);
+                members,
+                sourceMillis);
         return incoming;
     }
 

@@ -2,6 +2,7 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LayoutState;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.message.CopyCursor;
 import dev.untaint.core.message.CopyPage;
@@ -39,6 +40,7 @@ public record GroupLayoutSnapshot(
      * @param firstOffset the end of the target's history when the copy started
      * @param lastPosition that of the last record that was copied
      * @param members the batches so far of the closure that is being copied
+     * @param sourceMillis when the source sent the last page, or 0
      */
     public record IncomingCopy(
             int streamId,
@@ -47,5 +49,6 @@ public record GroupLayoutSnapshot(
             long copiedBytes,
             long lastPosition,
             CopyCursor cursor,
-            List<MemberBatch> members) {}
+            List<MemberBatch> members,
+            @Since(4) long sourceMillis) {}
 }

@@ -6,6 +6,8 @@ import dev.untaint.core.cluster.NodeIds;
 public final class LogIds {
     public static final int METADATA = -1;
 
+    public static final String ACCEPT_LOSS_COMMAND = "untaint cluster accept-loss";
+
     private LogIds() {}
 
     /** Returns the log group whose nodes run the log. */
@@ -20,7 +22,7 @@ public final class LogIds {
     /** Returns the message of every log line, health check and error about a log that has stopped. */
     public static String describeStop(int logId, String evidence) {
         return getName(logId) + " has stopped because it may have lost acknowledged writes: " + evidence
-                + ". Restore its data directories, or run: untaint cluster accept-loss --dir DIR --group "
+                + ". Restore its data directories, or run: " + ACCEPT_LOSS_COMMAND + " --dir DIR --group "
                 + getGroup(logId);
     }
 }

@@ -147,6 +147,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param closureEpochs the closures that the target has. It needs all others up to {@code maxEpoch}.
      * @param batchCount the batches that it has of the first of those
+     * @param lastReplyMillis the time of the last page that it has, or 0
      */
     @Tag(50)
     record CopyRequest(
@@ -155,7 +156,8 @@ public sealed interface ControlMessage extends Message {
             List<Integer> closureEpochs,
             int maxEpoch,
             int batchCount,
-            CopyCursor cursor)
+            CopyCursor cursor,
+            long lastReplyMillis)
             implements ControlMessage {}
 
     /** {@code timeMillis} is the source's cluster time. */

@@ -220,7 +220,7 @@ public sealed interface StreamMessage extends Message {
 
     /** The shard is not part of the layout yet. If {@code canPrefetch}, it may fetch the copy that is made for it. */
     @Tag(22)
-    record StreamPending(long term, boolean canPrefetch) implements FromGroup {}
+    record StreamPending(long term, boolean canPrefetch, long copyId) implements FromGroup {}
 
     /** The effects and child requests that containments hold in a shard's outbox. */
     record HeldCounts(long effectCount, long childCount) {}

@@ -33,8 +33,10 @@ final class ReceiptKeeper {
     private long savedSequence;
     private long saveMillis = Long.MIN_VALUE;
     private long checkMillis;
+    private long prefetchedCopyId;
     private boolean settingAside;
     private boolean saving;
+    private boolean checking;
     /** The store is of another history, and has yet to be set aside. */
     private boolean storeObsolete;
 
@@ -77,12 +79,20 @@ final class ReceiptKeeper {
         return isValid;
     }
 
-    /** A shard that is not in the layout yet has no stream, so a store with a receipt is of another history. */
-    void prepareForPrefetch() {
-        if (storeObsolete || (mark != null && !mark.branch().equals(Branch.INITIAL))) {
+    /**
+     * Empties the store unless this process has filled it from the copy {@code copyId}. Returns false if the session
+     * has been fetching another copy, and must restart.
+     */
+    boolean prepareForPrefetch(long copyId) {
+        boolean isOtherCopy = prefetchedCopyId != 0 && prefetchedCopyId != copyId;
+        prefetchedCopyId = copyId;
+        if (storeObsolete || !HistoryMark.EMPTY.equals(mark)) {
             setStoreAside();
             setReceipt(StreamReceipt.EMPTY);
+        } else if (isOtherCopy) {
+            storeWriter.wipe();
         }
+        return !isOtherCopy;
     }
 
     void onAck(StreamMessage.AppendAck ack, long durablePosition) {
@@ -100,8 +110,14 @@ final class ReceiptKeeper {
         StreamReceipt receipt = nowMillis >= checkMillis ? findReceipt() : null;
         if (receipt != null) {
             checkMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+            checking = true;
             context.group.sendToAll(new StreamMessage.CheckReceipt(receipt));
         }
+    }
+
+    /** Returns whether the shard has asked for a check since its last acknowledgement. */
+    boolean isChecking() {
+        return checking;
     }
 
     void saveIfChanged() {
@@ -122,6 +138,7 @@ final class ReceiptKeeper {
     }
 
     private void recordContact() {
+        checking = false;
         context.groupStopReason = "";
         checkMillis = context.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
     }

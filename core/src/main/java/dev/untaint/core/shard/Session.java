@@ -150,7 +150,7 @@ final class Session {
 
     /** For a shard that is not serving: returns whether calls should fail instead of waiting. */
     boolean isOutOfService(long nowMillis) {
-        return closed || nowMillis - lastServingMillis > OUTAGE_MILLIS;
+        return closed || !context.groupStopReason.isEmpty() || nowMillis - lastServingMillis > OUTAGE_MILLIS;
     }
 
     boolean isBacklogFull() {

@@ -253,8 +253,8 @@ public final class Shard {
             when phase == Phase.OPENING -> {
                 context.group.followLeader(senderNodeId, pending.term());
                 standbyUntilMillis = context.getMonotonicMillis() + Leases.DURATION_MILLIS;
-                if (pending.canPrefetch()) {
-                    receipts.prepareForPrefetch();
+                if (pending.canPrefetch() && !receipts.prepareForPrefetch(pending.copyId())) {
+                    restartSession("fetches a new copy of its stream");
                 }
                 session.standBy(pending.canPrefetch());
             }
@@ -283,10 +283,7 @@ public final class Shard {
             when context.group.isLeader(senderNodeId) -> session.stream.onLeaderLost(leaderReplica);
             case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.policy.onMessage(reply);
             case StreamMessage.GroupStopped(String reason)
-            when !reason.equals(context.groupStopReason) -> {
-                context.groupStopReason = reason;
-                LOG.error("{} cannot serve: {}", context.info.getName(), reason);
-            }
+            when phase == Phase.OPENING || receipts.isChecking() -> onGroupStopped(reason);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
             case StreamMessage.RecentMembers members -> session.lookups.onRecentMembers(members);
@@ -337,6 +334,17 @@ public final class Shard {
         enterPhase(Phase.OPENING, OPEN_RESEND_MILLIS);
     }
 
+    /** The session ends, since it may have followed a directive of a leader that had lost entries. */
+    private void onGroupStopped(String reason) {
+        if (context.groupStopReason.isEmpty()) {
+            LOG.error("{} cannot serve: {}", context.info.getName(), reason);
+        }
+        context.groupStopReason = reason;
+        if (phase != Phase.OPENING) {
+            restartSession("is not serving: " + reason);
+        }
+    }
+
     private void onStreamOpened(int senderNodeId, StreamMessage.StreamOpened opened) {
         if (phase != Phase.OPENING || opened.processId() != processId || opened.openSequence() != openSequence) {
             return;
@@ -348,7 +356,8 @@ public final class Shard {
         context.clusterClock.addSample(opened.clusterTimeMillis(), context.getMonotonicMillis());
         boolean noOwnerBetween = opened.lineage().getPreviousBranch().startMillis() == lastWriterEpoch;
         lastWriterEpoch = opened.writerEpoch();
-        if (!receipts.startBranch(opened)) {
+        boolean wasStopped = !context.groupStopReason.isEmpty();
+        if (!receipts.startBranch(opened) || wasStopped) {
             // The history that is lost may have changed the layout. The first directive brings the present one.
             context.topology = context.topology.withChanges(List.of());
         }

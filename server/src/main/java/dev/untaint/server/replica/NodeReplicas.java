@@ -269,6 +269,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     public MetricsPage createMetricsPage() {
         MetricsPage page = new MetricsPage(getProblem().isEmpty());
         host.getCertificates().findExpiry().ifPresent(page::addCertificateExpiry);
+        page.addGauge("log_stopped", losses.getEvidence().isEmpty() ? 0 : 1);
         page.addGauge("history_bytes", (double) getHistoryBytes());
         host.getLoop().run(() -> {
             replicas.forEach(replica -> LogNodeMetrics.addReplica(page, replica.name, replica.log));

@@ -1,0 +1,167 @@
+package dev.untaint.cli;
+
+import static dev.untaint.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairStatus;
+import dev.untaint.client.Selector;
+import dev.untaint.client.ServiceClient;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.InProcessCluster;
+import dev.untaint.launcher.Ports;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator sees when log nodes lose their disks, and both ways to go on. */
+@Timeout(300)
+class AcceptLossTest {
+    private static final String REMEDY = "untaint cluster accept-loss --dir DIR --group 0";
+
+    @TempDir
+    Path directory;
+
+    private InProcessCluster cluster;
+    private AdminClient admin;
+    private ServiceClient services;
+
+    @BeforeEach
+    void startCluster() throws InterruptedException {
+        ClusterSpec spec = ClusterSpec.builder(ScriptApplication.NAME)
+                .service("s0", 1)
+                .basePort(Ports.findFreeRange(30))
+                .build();
+        cluster = InProcessCluster.start(ClusterDirectory.create(directory, spec), new ScriptApplication());
+        admin = new AdminClient(cluster.getClusterFile());
+        services = new ServiceClient(cluster.getClusterFile());
+        addToBalance("user", 500);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        services.close();
+        admin.close();
+        cluster.close();
+    }
+
+    @Test
+    void emptyLogStopsAndResumesFromTheOneVolumeThatIsFound() throws Exception {
+        assertThat(acceptLoss(0).requireFailure()).contains("has not stopped", "409");
+        assertThat(acceptLoss(1).requireFailure()).contains("group must be below 1");
+        cluster.close();
+        Path volume = removeDisk("log-0-0");
+        removeDisk("log-0-1");
+        removeDisk("log-0-2");
+        startNodesAndAwaitStop();
+
+        cluster.stopNode("log-0-0");
+        removeDisk("log-0-0");
+        Files.move(volume, getDataDirectory("log-0-0"));
+        cluster.startNode("log-0-0");
+        awaitPage("log-0-0", "/health/ready", "another history");
+        acceptLoss(0).requireSuccess();
+        cluster.up();
+
+        assertThat(addToBalance("user", 1)).isEqualTo(501);
+    }
+
+    @Test
+    void twoLostDisksStopTheClusterUntilTheLossIsAccepted() throws Exception {
+        String token = admin.post("/v1/tokens", Map.of("name", "stolen", "role", "operator"))
+                .path("token")
+                .asString();
+        cluster.stopNode("log-0-2");
+        cluster.up(); // It is ready once it has caught up.
+        cluster.stopNode("log-0-2");
+        admin.delete("/v1/tokens/stolen");
+        addToBalance("user", 100);
+        for (String name : List.of("log-0-0", "log-0-1")) {
+            cluster.stopNode(name);
+            removeDisk(name);
+        }
+        startNodesAndAwaitStop();
+
+        assertThat(acceptLoss(0).requireSuccess()).contains("replicas 0 and 1");
+        cluster.up();
+
+        addToBalance("attacker", 1_000);
+        assertThat(admin.awaitRepair(admin.createRepair(Selector.ofPrincipal("attacker"), true), RepairStatus::isDone)
+                        .isDone())
+                .isTrue();
+        assertThat(addToBalance("user", 1)).isEqualTo(501);
+        assertThat(getDataDirectory("s0-0").resolve("set-aside")).isDirectoryRecursivelyContaining("glob:**.sst");
+        assertThat(admin.getList("/v1/audit?action=loss.accept"))
+                .extracting(entry -> entry.path("actor").asString() + ": "
+                        + entry.path("target").asString())
+                .containsExactlyInAnyOrder("root: the metadata group", "root: log group 0");
+        try (AdminClient revoked = new AdminClient(cluster.getClusterFile(), token)) {
+            assertThatThrownBy(() -> revoked.get("/v1/identity")).hasMessageContaining("401");
+        }
+    }
+
+    private void startNodesAndAwaitStop() {
+        cluster.getClusterFile().nodes().forEach(node -> cluster.startNode(node.name()));
+        for (NodeConfig node : cluster.getClusterFile().nodes()) {
+            awaitPage(node.name(), "/health/ready", REMEDY);
+        }
+        awaitPage("log-0-0", "/metrics", "untaint_log_stopped 1");
+        try (AdminClient node = AdminClient.createForNode(
+                cluster.getClusterFile(), cluster.getClusterFile().getLogNode("log-0-0"))) {
+            assertThatThrownBy(node::getClusterStatus).hasMessageContaining(REMEDY);
+        }
+        assertThatThrownBy(() -> addToBalance("user", 7)).hasMessageContainingAll("503", REMEDY);
+    }
+
+    private void awaitPage(String nodeName, String path, String expectedText) {
+        var request = HttpRequest.newBuilder(
+                        cluster.getClusterFile().getNode(nodeName).getBaseUrl().resolve(path))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(http.send(request, HttpResponse.BodyHandlers.ofString())
+                                    .body())
+                            .contains(expectedText));
+        }
+    }
+
+    private CommandResult acceptLoss(int group) {
+        return runCommand("cluster", "accept-loss", "--dir", directory, "--group", group);
+    }
+
+    private Path removeDisk(String nodeName) throws IOException {
+        return Files.move(
+                getDataDirectory(nodeName),
+                Files.createTempDirectory(directory, "disk").resolve(nodeName));
+    }
+
+    private Path getDataDirectory(String nodeName) {
+        return cluster.getClusterFile().getNode(nodeName).dataDirectory();
+    }
+
+    private long addToBalance(String principal, long delta) throws InterruptedException {
+        List<?> ops = List.of(
+                Map.of("op", "add", "field", "balance", "delta", delta), Map.of("op", "get", "field", "balance"));
+        return services.call(principal, "s0", "account", "command", Map.of("ops", ops))
+                .requireSuccess()
+                .body()
+                .at("/results/1")
+                .asLong();
+    }
+}
