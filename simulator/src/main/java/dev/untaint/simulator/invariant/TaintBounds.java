@@ -112,7 +112,7 @@ final class TaintBounds {
 
     private void addCertainMember(long requestId, DurableRecord evidence, long causeTimestamp) {
         if (causeTimestamp != DurableState.NEVER) {
-            joinTimestamps.putIfAbsent(requestId, Math.max(evidence.timestamp(), causeTimestamp));
+            joinTimestamps.merge(requestId, Math.max(evidence.timestamp(), causeTimestamp), Math::min);
         }
     }
 

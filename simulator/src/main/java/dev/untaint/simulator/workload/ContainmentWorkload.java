@@ -3,24 +3,52 @@ package dev.untaint.simulator.workload;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.EventQueue;
+import java.util.List;
 
-/** Contains a principal for a while, repeats or narrows that at random, and leaves its tracers little memory. */
+/**
+ * Lets a principal forge a field, and contains it for a while. Meanwhile users emit effects that depend on the field.
+ * At random, the containment is repeated or narrowed, and the tracers are left with little memory.
+ */
 final class ContainmentWorkload {
     private static final long MAX_FREE_BYTES = 8_000;
+    private static final long MAX_DELAY_MILLIS = 4_000;
 
     private final Cluster cluster;
     private final EventQueue events;
     private final Responder responder;
+    private final Clients clients;
+    private final List<ServiceKey> keys;
+    private final ServiceKey forgedKey;
+    /** Also the name of the forged field. */
     private final String principal;
 
-    ContainmentWorkload(Cluster cluster, Responder responder, String principal) {
+    private boolean isLifted;
+
+    ContainmentWorkload(
+            Cluster cluster, Clients clients, Responder responder, List<ServiceKey> keys, String principal) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.responder = responder;
+        this.clients = clients;
+        this.keys = keys;
         this.principal = principal;
+        forgedKey = events.drawElement(keys);
     }
 
     void start() {
+        submitCommand(
+                principal,
+                forgedKey,
+                new Instruction.Add(principal, 1),
+                new Instruction.Emit(EffectType.PAYOUT, events.getRandom().nextLong(MAX_DELAY_MILLIS)),
+                new Instruction.Send(
+                        Program.createCommand(events.drawElement(keys), new Instruction.Add(principal, 1)),
+                        events.getRandom().nextLong(MAX_DELAY_MILLIS)));
+        events.schedule(events.drawMicros(1, 500), this::containPrincipal);
+    }
+
+    private void containPrincipal() {
+        scheduleTaintedEffect();
         responder.containPrincipal(principal, this::scheduleChange);
         if (events.drawBoolean(0.5)) {
             events.schedule(events.drawMicros(10, 3_000), this::exhaustMemory);
@@ -40,13 +68,39 @@ final class ContainmentWorkload {
                                         - events.getRandom().nextLong(2_000, 10_000)),
                         this::scheduleLift);
             } else {
-                responder.liftContainment(principal);
+                liftContainment();
             }
         });
     }
 
     private void scheduleLift() {
-        events.schedule(events.drawMicros(1_000, 3_000), () -> responder.liftContainment(principal));
+        events.schedule(events.drawMicros(1_000, 3_000), this::liftContainment);
+    }
+
+    private void liftContainment() {
+        isLifted = true;
+        responder.liftContainment(principal);
+    }
+
+    private void scheduleTaintedEffect() {
+        events.schedule(events.drawMicros(200, 1_500), () -> {
+            if (!isLifted) {
+                Program read = Program.createQuery(forgedKey, new Instruction.Get(principal));
+                submitCommand(
+                        "user",
+                        events.drawElement(keys),
+                        new Instruction.Call(List.of(read), false),
+                        new Instruction.Emit(EffectType.PAYOUT, 0));
+                scheduleTaintedEffect();
+            }
+        });
+    }
+
+    private void submitCommand(String caller, ServiceKey key, Instruction... instructions) {
+        clients.submit(
+                cluster.getOwner(key.service(), key.key()).getNewestInstance(),
+                caller,
+                Program.createCommand(key, instructions));
     }
 
     private void exhaustMemory() {

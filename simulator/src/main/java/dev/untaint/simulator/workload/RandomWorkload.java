@@ -54,7 +54,7 @@ public final class RandomWorkload {
             if (events.drawBoolean(0.15)) {
                 events.schedule(
                         events.getRandom().nextLong(durationMicros),
-                        new ContainmentWorkload(cluster, responder, forger)::start);
+                        new ContainmentWorkload(cluster, clients, responder, keys, forger)::start);
             }
         }
         for (int repair = events.getRandom().nextInt(MAX_REPAIRS); repair >= 0; repair--) {
