@@ -26,8 +26,46 @@ These were reasoned about. Only the last was built.
 | Hold every effect | Stops all honest payouts and emails for as long as the investigation takes. |
 | Ask before each attempt, and answer after a trace round that began later | Chosen. No tainted effect escapes. Honest ones wait for three rounds of at least 100 ms, and for as long as there is no run. |
 
-The price is that effects depend on the coordinator while a principal is contained. If the closure cannot be traced at all, the
-containment records why, and holds only the principal's own effects.
+The price is that effects depend on the coordinator while a principal is contained.
+
+## When a trace ends, narrows or restarts
+
+The first design held only the principal's own effects once a trace was refused. That was wrong: when a plan took the shared memory budget,
+every held effect was executed, with `in_force: true`. A hold is not durable, and each run derives it again. So every way in which a later run can
+find fewer members was examined.
+
+| cause | options | chosen |
+|---|---|---|
+| Refusal for memory or size | Fail open, as before. Or reserve a part of the budget: a closure can outgrow any part. Or hold everything and retry. | Hold everything and retry. |
+| The closure fits once, but not twice | Without a priority the repair is refused, and only a lift frees the memory, which executes the effects. | The containment yields to the repair. An unread plan yields back after 30 s. |
+| The forgery ages past the retention, and the run restarts | Durable holds keep the old effects, but new readers of the forged value pass. Holding everything stops all payouts for good. A limit on the pin has the same end. | Pin the history from the oldest member, without a limit, and warn. Groups pin by their saved policy, so a deposed coordinator cannot expire it. |
+| A member predates the retention | A refusal would be permanent, and would stop all effects. | Trace what is left. The principal's own expired requests count as tainted. |
+| A later `from` | Ignore it, or refuse it. | Refuse it in the state machine, unless it is confirmed. |
+| Two principals pass an `at_least` only together | One run for all misses writes that cancel out. All subsets need up to 65,535 runs. | One run each, and one for all. |
+| An applied plan excluded a request | Up to 250,000 ids are too many for the policy, which every shard directive carries. | Keep them in the repair's selector, and send them with the run. |
+
+A lift without `max_held` is still accepted, because documented scripts call it that way. The console always proposes a bound.
+
+## Child requests
+
+They are refused at the receiver's admission. A check at the sender would miss a delivery that is already in transit or parked.
+
+## Why the simulator missed these
+
+The old invariant checked only the principal's own effects, which the shard held without any trace. So it passed however wrong the trace was.
+The runs also had an unlimited memory budget, never repeated a containment, and had no exclusions.
+
+The invariant now computes the requests that every valid closure has (`TaintBounds`). That alone was too weak, since the random traffic rarely had
+anything due during a containment. So the workload now forges a field, and keeps emitting effects that depend on it. Seeds of 2,000 that report a planted bug:
+
+| planted bug | random traffic only | with that workload |
+|---|---|---|
+| A refused run answers checks | 3 | 56 |
+| A later `from` needs no confirmation | 8 | 85 |
+| The history is not pinned | 0 | 4 |
+| Child requests are not held | 0 | 179 |
+
+The last row also exposed a bug in the new invariant, which the first column includes: it took a child as known only from its first step.
 
 ## Measured
 
