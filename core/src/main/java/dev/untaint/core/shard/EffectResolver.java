@@ -13,6 +13,7 @@ import java.util.Map;
  */
 final class EffectResolver {
     private static final int MAX_COMPENSATOR_ATTEMPTS = 6;
+    private static final long MAX_RUNNING_PAYLOAD_BYTES = 8 << 20;
 
     /** Appending this much costs about one unit of the {@link RepairPacer}. */
     private static final int BYTES_PER_UNIT = 256;
@@ -39,6 +40,7 @@ final class EffectResolver {
     /** The record of every execution that was known at staging is at or before this position. */
     private final long startPosition;
 
+    private long runningPayloadBytes;
     private boolean scheduled;
 
     EffectResolver(Session session, ShardContext context, int epoch, StagedEffects effects, RepairPacer pacer) {
@@ -75,9 +77,13 @@ final class EffectResolver {
         if (!session.isDispatching(context.getMonotonicMillis())) {
             return;
         }
-        while (unstarted.hasUndecided() && running.size() < Effects.MAX_CONCURRENT_ATTEMPTS && pacer.hasCapacity()) {
+        while (unstarted.hasUndecided()
+                && running.size() < Effects.MAX_CONCURRENT_ATTEMPTS
+                && runningPayloadBytes < MAX_RUNNING_PAYLOAD_BYTES
+                && pacer.hasCapacity()) {
             Resolution resolution = new Resolution(unstarted.takeUndecided());
             running.put(resolution.effect.effectId(), resolution);
+            runningPayloadBytes += resolution.effect.payload().length;
             pacer.charge(2);
             examine(resolution);
         }
@@ -146,6 +152,7 @@ final class EffectResolver {
     private void resolve(Resolution resolution, EffectStatus status) {
         MemberEffect effect = resolution.effect;
         if (running.remove(effect.effectId()) != null) {
+            runningPayloadBytes -= effect.payload().length;
             session.effects.remove(effect.effectId(), effect.resolve(epoch, status));
             session.repair.addProgress();
             scheduleResume();

@@ -204,6 +204,22 @@ class StagedFeedTest extends ShardFixture {
     }
 
     @Test
+    void compensatorsOfLargeEffectsRunAFewAtATime() {
+        restartWithBudget(ON_DISK);
+        group.stage(IntStream.rangeClosed(1, 6)
+                .mapToObj(effectId -> new FeedItem.MemberEffect(effectId, 1, "reservation", new byte[4 << 20]))
+                .toArray(FeedItem[]::new));
+        fenceAndCommit();
+        for (int index = 0; index < 6; index++) {
+            advance(100);
+            assertThat(service.compensations).hasSize(Math.min(6, index + 2));
+            service.compensations.get(index).onCompletion().accept(true);
+        }
+        advance(200);
+        assertThat(group.summary.finishedEpoch()).isEqualTo(1);
+    }
+
+    @Test
     void fullDiskDelaysStagingAndIsNamed() {
         restartWithBudget(ON_DISK);
         feedStore.full = true;
