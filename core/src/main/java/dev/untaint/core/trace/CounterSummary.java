@@ -1,6 +1,7 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.Value;
 
@@ -36,19 +37,25 @@ final class CounterSummary {
 
     /** Adds an operation on the field. {@code reader} has just returned its record, which is at {@code offset}. */
     void addOp(OpCursor op, HistoryReader reader, long offset) {
-        if (offset > lastOffset) {
-            lastOffset = offset;
-            lastShardId = reader.getShardId();
+        recordAccess(offset, reader.getShardId());
+        switch (op.getKind()) {
+            case ADD -> addDelta(op.decodeBefore(), op.getNumber(), offset, reader.getPosition());
+            case AT_LEAST -> addThreshold(op.getNumber(), op.getResult());
+            default -> isCounter = false;
         }
-        if (op.getKind() == OpCursor.Kind.ADD) {
-            addDelta(op.decodeBefore(), op.getNumber(), offset, reader.getPosition());
-        } else if (op.getKind() != OpCursor.Kind.AT_LEAST) {
-            isCounter = false;
-        } else if (op.getResult()) {
-            maxReachedThreshold = Math.max(maxReachedThreshold, op.getNumber());
-        } else {
-            minMissedThreshold = Math.min(minMissedThreshold, op.getNumber());
+    }
+
+    /** Like the overload for a cursor. It ignores a get_all, which {@link KeyScans} finds. */
+    void addOp(Op op, RecordHeader record, long offset) {
+        switch (op) {
+            case Op.GetAll _ -> {
+                return;
+            }
+            case Op.Add add -> addDelta(add.before(), add.delta(), offset, record.position());
+            case Op.AtLeast atLeast -> addThreshold(atLeast.threshold(), atLeast.result());
+            default -> isCounter = false;
         }
+        recordAccess(offset, record.shardId());
     }
 
     /** Adds the records of {@code other}, none of which this summary has. */
@@ -74,6 +81,21 @@ final class CounterSummary {
     /** Returns whether every at_least keeps its result if values fall or rise by up to these small amounts. */
     boolean keepsResults(long maxFall, long maxRise) {
         return minValue - maxFall >= maxReachedThreshold && maxValue + maxRise < minMissedThreshold;
+    }
+
+    private void recordAccess(long offset, int shardId) {
+        if (offset > lastOffset) {
+            lastOffset = offset;
+            lastShardId = shardId;
+        }
+    }
+
+    private void addThreshold(long threshold, boolean isReached) {
+        if (isReached) {
+            maxReachedThreshold = Math.max(maxReachedThreshold, threshold);
+        } else {
+            minMissedThreshold = Math.min(minMissedThreshold, threshold);
+        }
     }
 
     private void addDelta(Value before, long delta, long offset, long position) {

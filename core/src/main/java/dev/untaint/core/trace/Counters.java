@@ -108,7 +108,10 @@ final class Counters {
         Counter.Page page = fold.loader.summarizeRecords(name, gap, maxCount, counter.summary);
         counter.returnGap(gap, page);
         fold.addWork(page.recordCount());
-        if (page.recordCount() == maxCount && counter.getRecordCount() >= PARALLEL_LOAD_RECORDS && counter.hasGaps()) {
+        if (page.recordCount() == maxCount
+                && counter.getRecordCount() >= PARALLEL_LOAD_RECORDS
+                && counter.hasGaps()
+                && fold.loader.largeRecords.isWindowEmpty()) {
             unloaded.add(new Unloaded(name, counter));
         }
     }

@@ -2,13 +2,10 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the operations on a field from the history into {@link EventBlock}s. One thread uses it at a time. */
@@ -18,18 +15,26 @@ final class EventLoader {
     /** Its cache is outside the memory budget, so a task clears it when it ends. */
     final HistoryReader reader;
 
+    final LargeRecordCache largeRecords;
+
     /** The sum of what was loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
     int touchedSum;
 
     private final TraceContext context;
-    private final LargeRecordCache largeRecords = new LargeRecordCache();
+
     /** If not empty, all records of the key with sharedKeyTerm, from the first of them to the end offset. */
     private final LongArrayList sharedOffsets = new LongArrayList();
 
     private long sharedKeyTerm;
     private final LongArrayList counterOffsets = new LongArrayList();
+    private LargeRecordCache.@Nullable Entry lastLargeRecord;
 
     EventLoader(TraceContext context) {
+        this(context, LargeRecordCache.DEFAULT_CAPACITY_BYTES);
+    }
+
+    EventLoader(TraceContext context, long cacheCapacityBytes) {
+        largeRecords = new LargeRecordCache(cacheCapacityBytes);
         this.context = context;
         this.reader = context.history.createReader();
     }
@@ -88,7 +93,7 @@ final class EventLoader {
 
     /**
      * Appends the events of up to {@link HistoryReader#PREFETCH_COUNT} records from a range of {@code offsets}, without
-     * the reads of removed requests. It stops early if the block is oversized.
+     * the reads of removed requests. It stops early if the block is oversized, or the window of large records is full.
      *
      * @return the index of the first record that it has not loaded, which is after {@code fromIndex}
      */
@@ -99,7 +104,7 @@ final class EventLoader {
         do {
             reader.prefetchFrom(offsets, index);
             addEvents(name, offsets.getLong(index++), block);
-        } while (index < endIndex && !block.isOversized());
+        } while (index < endIndex && !block.isOversized() && !largeRecords.isWindowFull());
         for (int event = start; event < block.size(); event++) {
             touchedSum += context.members.touchSlot(block.getRequestId(event));
         }
@@ -112,19 +117,28 @@ final class EventLoader {
         long toOffset = findOffsets(name, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets);
         int index = 0;
         for (; index < counterOffsets.size() && summary.isCounter; index++) {
-            reader.prefetchFrom(counterOffsets, index);
             long offset = counterOffsets.getLong(index);
-            RecordView record = readKeyRecord(name, offset);
-            if (record == null) {
-                continue;
+            if (index > 0 && largeRecords.isWindowFull()) {
+                return new Counter.Page(offset, index);
             }
+            reader.prefetchFrom(counterOffsets, index);
+            summarizeRecord(name, offset, summary);
+        }
+        return new Counter.Page(toOffset, index);
+    }
+
+    private void summarizeRecord(FieldName name, long offset, CounterSummary summary) {
+        RecordView record = readSmallRecord(name, offset);
+        LargeRecordCache.Entry large = lastLargeRecord;
+        if (record != null) {
             for (OpCursor op = record.rewindOps(); op.next(); ) {
                 if (op.getKind().hasField() && op.getField().contentEquals(name.field)) {
                     summary.addOp(op, reader, offset);
                 }
             }
+        } else if (large != null) {
+            large.visitOps(name, op -> summary.addOp(op, large.header, offset));
         }
-        return new Counter.Page(toOffset, index);
     }
 
     /** Returns whether the record at {@code offset} exists, and has {@code epoch} or a later one. */
@@ -139,6 +153,8 @@ final class EventLoader {
 
     void clearLargeRecords() {
         largeRecords.clear();
+        largeRecords.startWindow();
+        lastLargeRecord = null;
     }
 
     long getAllocatedBytes() {
@@ -147,35 +163,36 @@ final class EventLoader {
 
     /** Adds a record's events as surviving. */
     private void addEvents(FieldName name, long offset, EventBlock block) {
+        RecordView record = readSmallRecord(name, offset);
+        LargeRecordCache.Entry large = lastLargeRecord;
+        if (record != null) {
+            RecordHeader header = RecordHeader.copyFrom(reader, record);
+            for (OpCursor op = record.rewindOps(); op.next(); ) {
+                if (op.getKind() == OpCursor.Kind.GET_ALL
+                        || (op.getKind().hasField() && op.getField().contentEquals(name.field))) {
+                    block.addOp(offset, header, op);
+                }
+            }
+        } else if (large != null) {
+            large.visitOps(name, op -> block.addOp(offset, large.header, op));
+        }
+    }
+
+    /** Like {@link #readKeyRecord}, but passes a large record in {@link #lastLargeRecord}, and then returns null. */
+    private @Nullable RecordView readSmallRecord(FieldName name, long offset) {
         LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
         if (cached != null) {
             boolean matches = Arrays.equals(cached.key, name.key)
                     && context.getServiceHash(cached.header.shardId()) == name.serviceHash;
-            if (matches) {
-                addCachedEvents(name, offset, cached, block);
-            }
-            return;
+            lastLargeRecord = matches ? cached : null;
+            return null;
         }
         RecordView record = readKeyRecord(name, offset);
-        if (record == null) {
-            return;
+        if (record == null || record.getOpCount() < LargeRecordCache.MIN_OP_COUNT) {
+            lastLargeRecord = null;
+            return record;
         }
-        RecordHeader header = RecordHeader.copyFrom(reader, record);
-        if (record.getOpCount() >= LargeRecordCache.MIN_OP_COUNT) {
-            addCachedEvents(name, offset, largeRecords.addEntry(offset, header, record), block);
-            return;
-        }
-        for (OpCursor op = record.rewindOps(); op.next(); ) {
-            if (op.getKind() == OpCursor.Kind.GET_ALL
-                    || (op.getKind().hasField() && op.getField().contentEquals(name.field))) {
-                block.addOp(offset, header, op);
-            }
-        }
-    }
-
-    private static void addCachedEvents(FieldName name, long offset, LargeRecordCache.Entry record, EventBlock block) {
-        List<Op> ops = new ArrayList<>();
-        record.findOps(name.getField(), ops);
-        ops.forEach(op -> block.addOp(offset, record.header, op));
+        lastLargeRecord = largeRecords.addEntry(offset, RecordHeader.copyFrom(reader, record), record);
+        return null;
     }
 }

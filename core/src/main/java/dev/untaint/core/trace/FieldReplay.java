@@ -22,7 +22,7 @@ final class FieldReplay implements AutoCloseable {
 
     FieldReplay(TraceContext context, ReportMemory memory) {
         this.context = context;
-        loader = new EventLoader(context);
+        loader = new EventLoader(context, LargeRecordCache.REPORT_CAPACITY_BYTES);
         allocation = memory.createAllocation();
     }
 

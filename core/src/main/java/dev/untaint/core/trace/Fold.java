@@ -102,9 +102,10 @@ final class Fold {
             long gapEndOffset = timeline.getGapEndOffset(context.endOffset);
             if (offset < gapEndOffset) {
                 needsParallelLoad = pageCount > 0
+                        && loader.largeRecords.isWindowEmpty()
                         && timeline.getRecordCount() >= PARALLEL_LOAD_RECORDS
                         && timeline.getAllocatedBytes() < timeline.getRecordCount() * BYTES_PER_UNIT;
-                if (needsParallelLoad || (pageCount > 0 && !hasBudget())) {
+                if (needsParallelLoad || (pageCount > 0 && (!hasBudget() || loader.largeRecords.isWindowFull()))) {
                     return offset;
                 }
                 int pageRecords = Math.clamp(timeline.getRecordCount() * 3, MIN_PAGE_RECORDS, MAX_PAGE_RECORDS);

@@ -209,9 +209,12 @@ final class Partition implements MemberWrites.Visitor {
 
     /** Returns whether the fold is complete. Otherwise the field is queued again. */
     private boolean foldField(int row) {
+        LargeRecordCache largeRecords = fold.loader.largeRecords;
+        largeRecords.startWindow();
         if (counters.advance(row)) {
             return !queue.contains(row);
         }
+        largeRecords.startWindow();
         Timeline timeline = timelines.get(row);
         boolean isRetained = timeline != null;
         if (timeline == null) {
@@ -225,7 +228,8 @@ final class Partition implements MemberWrites.Visitor {
                 table.get(row, Column.LAST_TAINT_OFFSET),
                 table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
                 isRetained);
-        if (!isRetained && shouldRetain(row, timeline)) {
+        boolean awaitsNextWindow = suspendedOffset != Fold.COMPLETE && largeRecords.isWindowFull();
+        if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow)) {
             timelines.put(row, timeline);
             isRetained = true;
         }

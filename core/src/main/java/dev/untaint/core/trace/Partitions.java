@@ -23,15 +23,22 @@ final class Partitions {
 
     private static final long MAX_WINDOW = 1L << 48;
 
+    /** All caches of large records can fill between two checks of the memory budget, so they share this part of it. */
+    private static final int CACHE_BUDGET_DIVISOR = 4;
+
+    private static final long MAX_CACHE_BYTES = 128 << 20;
+
     private final TraceContext context;
     private final Workers workers;
     private final @Nullable Partition[] partitionsByIndex = new Partition[COUNT];
     private final List<Partition> partitions = new ArrayList<>();
     private final List<EventLoader> loaders = new ArrayList<>();
+    private final long budgetBytes;
     private long window;
     private long lastSweepWork;
 
-    Partitions(TraceContext context, Workers workers) {
+    Partitions(TraceContext context, Workers workers, long budgetBytes) {
+        this.budgetBytes = budgetBytes;
         this.context = context;
         this.workers = workers;
     }
@@ -143,6 +150,8 @@ final class Partitions {
             partition = new Partition(context);
             partitionsByIndex[index] = partition;
             partitions.add(partition);
+            long cacheBytes = Math.clamp(budgetBytes / CACHE_BUDGET_DIVISOR / partitions.size(), 1, MAX_CACHE_BYTES);
+            partitions.forEach(sharer -> sharer.fold.loader.largeRecords.setCapacityBytes(cacheBytes));
         }
         return partition;
     }
@@ -185,6 +194,7 @@ final class Partitions {
         workers.runTasks(gaps.size(), pageRecords, task -> {
             summaries[task] = new CounterSummary();
             pages[task] = loaders.get(task).summarizeRecords(name, gaps.get(task), pageRecords, summaries[task]);
+            loaders.get(task).clearLargeRecords();
             loaders.get(task).reader.clearCache();
         });
         long work = 0;

@@ -92,7 +92,7 @@ final class Timeline {
 
     /**
      * Loads the records at {@code offsets}, which are all those from the resume offset to {@code toOffset}. It stops
-     * after a block with large values, so that a phase stays within the memory budget.
+     * after a block with large values, so that a phase stays within the memory budget, and after a full window.
      */
     void load(EventLoader loader, LongArrayList offsets, long toOffset) {
         int blockEvents = Math.clamp(recordCount / MIN_BLOCK_EVENTS, MIN_BLOCK_EVENTS, MAX_BLOCK_EVENTS);
@@ -108,7 +108,7 @@ final class Timeline {
         }
         for (int index = 0; index < offsets.size(); ) {
             long offset = offsets.getLong(index);
-            if (block.isOversized()) {
+            if (block.isOversized() || (index > 0 && loader.largeRecords.isWindowFull())) {
                 closeBlock(block, offset);
                 recordCount += index;
                 return;

@@ -69,7 +69,7 @@ public final class Tracer {
         this.memory = memory;
         this.workers = workers;
         context = new TraceContext(job, history, topology);
-        partitions = new Partitions(context, workers);
+        partitions = new Partitions(context, workers, memory.getMaxBytes());
         feeds = new Feeds(context, workers, partitions);
         retention = new RetentionCheck(job);
         memberLoader = new MemberLoader(context, workers, partitions, feeds, retention);

@@ -4,6 +4,7 @@ import static dev.untaint.core.trace.TestCluster.ATTACKER;
 import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.TraceCounts;
@@ -11,6 +12,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shapes on which a simple tracer is quadratic. Costs are counted in accesses to the history, not in time. */
 @Timeout(120)
@@ -38,6 +41,42 @@ class TracerScalingTest {
                 ATTACKER, 0, "configuration", step -> step.set("hot", 1).set("rare", 2));
         repeat(10_000, _ -> cluster.runRequest(USER, 0, "configuration", step -> step.get("hot")));
         assertThat(TestRun.traceAttacker(cluster).accessCount).hasValueLessThan(50);
+    }
+
+    /** The steps exceed the cache. With "add" the fields are counters, and with "set" folded. */
+    @ParameterizedTest
+    @ValueSource(strings = {"add", "set"})
+    void wideStepsAreReadAboutOnce(String forgery) {
+        int fieldCount = 200;
+        int stepCount = 2_000;
+        cluster.runRequest(
+                ATTACKER,
+                0,
+                "wide",
+                step -> repeat(fieldCount, index -> {
+                    if (forgery.equals("add")) {
+                        step.add("f" + index, 5);
+                    } else {
+                        step.set("f" + index, 5);
+                    }
+                }));
+        repeat(
+                stepCount,
+                _ -> cluster.runRequest(
+                        USER, 0, "wide", step -> repeat(fieldCount, index -> step.add("f" + index, 1))));
+        TestRun run = TestRun.createLimited(
+                        cluster,
+                        cluster.selectPrincipal(ATTACKER),
+                        TestBackground.SEQUENTIAL,
+                        0,
+                        1,
+                        new MemoryBudget(20 << 20))
+                .runRound();
+        assertThat(run.getOutput().refusal()).isEmpty();
+        assertThat(run.accessCount).hasValueLessThan(5L * stepCount);
+        repeat(
+                fieldCount,
+                index -> assertThat(run.findCleanValue(0, "wide", "f" + index)).isEqualTo(new Value.Int(stepCount)));
     }
 
     @Test
