@@ -53,6 +53,8 @@ final class Call {
     int index;
 
     @Nullable Execution execution;
+    /** The handler has returned, failed or been aborted. */
+    boolean executionEnded;
 
     @Nullable ActiveStep step;
 

@@ -82,7 +82,7 @@ final class CallRunner {
         if (result instanceof StepResult.Return
                 || result instanceof StepResult.Fail
                 || result instanceof StepResult.Defer) {
-            call.execution = null;
+            call.executionEnded = true;
         }
         StepException failure = step.getFailure();
         if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
@@ -296,12 +296,16 @@ final class CallRunner {
             session.admission.releaseStep(step);
         }
         abortExecution(call);
+        if (call.execution != null) {
+            call.execution.release();
+            call.execution = null;
+        }
     }
 
     private static void abortExecution(Call call) {
         Execution execution = call.execution;
-        if (execution != null) {
-            call.execution = null;
+        if (execution != null && !call.executionEnded) {
+            call.executionEnded = true;
             execution.abort();
         }
     }

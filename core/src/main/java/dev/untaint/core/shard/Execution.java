@@ -1,6 +1,6 @@
 package dev.untaint.core.shard;
 
-/** A handler in progress. The shard calls both methods on its owner thread. */
+/** A handler in progress. The shard calls every method on its owner thread. */
 public interface Execution {
     /** Runs the next step. The host calls {@link StepContext#end} once, before this returns or later. */
     void resume(StepContext step);
@@ -10,4 +10,7 @@ public interface Execution {
      * still running has no effect. A query that restarts gets a new execution.
      */
     void abort();
+
+    /** The call has ended in any way, and its output no longer waits for the log. */
+    default void release() {}
 }

@@ -183,6 +183,7 @@ class CallsTest extends ShardFixture {
         defineFanOut("beyond", "large", 65);
         assertThat(getOutcome(submit("k", "within"))).isEqualTo(Outcome.OK);
         assertInvalid("k", "beyond", "max_join_bytes");
+        assertThat(service.releaseCount).isEqualTo(service.invocations.size());
     }
 
     @Test

@@ -29,6 +29,7 @@ final class FakeService implements ServiceCode {
     boolean hasMaxOperation = true;
     boolean hasEffectTypes = true;
     int abortCount;
+    int releaseCount;
 
     private final Map<String, List<StepBody>> handlers = new HashMap<>();
 
@@ -74,6 +75,11 @@ final class FakeService implements ServiceCode {
             @Override
             public void abort() {
                 abortCount++;
+            }
+
+            @Override
+            public void release() {
+                releaseCount++;
             }
         };
     }

@@ -7,7 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the heap that a shard's running handlers can retain. A handler may keep all that it gets, so its input, the
- * values that it reads, and the inputs and outputs of its calls count until it returns. Thread-safe.
+ * values that it reads, and the inputs and outputs of its calls count until it returns. Then its own output counts
+ * until the call ends. Thread-safe.
  */
 final class CallMemory {
     /** A call below this size is not counted, so the usual call touches no shared state. */
@@ -31,26 +32,33 @@ final class CallMemory {
         return new Account(mayBeRefused);
     }
 
-    /** One call's share. Confined to its handler's thread. */
+    /** One call's share. */
     final class Account implements AutoCloseable {
         private final boolean mayBeRefused;
         private long heldBytes;
         private long countedBytes;
+        private boolean closed;
 
         private Account(boolean mayBeRefused) {
             this.mayBeRefused = mayBeRefused;
         }
 
         /** Throws {@link UntaintException} if the call may not have {@code bytes} more. */
-        void reserve(long bytes) {
-            long newHeldBytes = heldBytes + bytes;
+        synchronized void reserve(long bytes) {
+            resize(heldBytes + bytes);
+        }
+
+        /** Like {@link #reserve}, for a call that has dropped all else. Shrinking never fails. */
+        synchronized void resize(long newHeldBytes) {
             if (newHeldBytes > maxCallBytes) {
                 throw new InvalidRequestException(
                         "the call's data exceeds the limit max_call_bytes: " + newHeldBytes + " > " + maxCallBytes);
             }
-            if (newHeldBytes > UNCOUNTED_BYTES) {
+            if (!closed && (newHeldBytes > UNCOUNTED_BYTES || countedBytes > 0)) {
                 long remainingBytes = freeBytes.addAndGet(countedBytes - newHeldBytes);
-                if (mayBeRefused && newHeldBytes > remainingBytes * MAX_HELD_PER_FREE_BYTE) {
+                if (mayBeRefused
+                        && newHeldBytes > heldBytes
+                        && newHeldBytes > remainingBytes * MAX_HELD_PER_FREE_BYTE) {
                     freeBytes.addAndGet(newHeldBytes - countedBytes);
                     throw new UntaintException(
                             ErrorCode.UNAVAILABLE,
@@ -62,10 +70,9 @@ final class CallMemory {
         }
 
         @Override
-        public void close() {
-            if (countedBytes > 0) {
-                freeBytes.addAndGet(countedBytes);
-            }
+        public synchronized void close() {
+            resize(0);
+            closed = true;
         }
     }
 }

@@ -12,7 +12,6 @@ import dev.untaint.core.shard.StepResult;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -32,24 +31,23 @@ final class HandlerInvoker {
     }
 
     private final FailureLog failures = new FailureLog();
-    private final CallMemory callMemory;
 
-    HandlerInvoker(CallMemory callMemory) {
-        this.callMemory = callMemory;
+    static boolean hasClient(RequestInfo request) {
+        return request.parentId() == Ids.NONE && request.rerun() == null;
     }
 
     StepResult invoke(
             HandlerDefinition<?, ?> definition,
             Invocation invocation,
-            Function<CallMemory.Account, CommandContext> createContext) {
-        RequestInfo request = invocation.request();
-        boolean hasClient = request.parentId() == Ids.NONE && request.rerun() == null;
-        boolean isClientCall = hasClient && invocation.callPath().isEmpty();
-        // No client would repeat a child or a resubmitted request, so the load of other calls must not fail it.
-        try (CallMemory.Account memory = callMemory.openAccount(hasClient)) {
-            Object output =
-                    runHandler(definition, invocation.input(), isClientCall, memory, createContext.apply(memory));
-            return new StepResult.Return(isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encode(output));
+            CallMemory.Account memory,
+            CommandContext context) {
+        boolean isClientCall =
+                hasClient(invocation.request()) && invocation.callPath().isEmpty();
+        try {
+            Object output = runHandler(definition, invocation.input(), isClientCall, memory, context);
+            byte[] json = isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encode(output);
+            memory.resize(json.length);
+            return new StepResult.Return(json);
         } catch (UnparsableInputException e) {
             String message = String.valueOf(e.getMessage());
             return canAwaitDeployment(invocation.request(), invocation.callPath())

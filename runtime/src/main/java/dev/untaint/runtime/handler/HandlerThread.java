@@ -33,6 +33,7 @@ final class HandlerThread implements Execution {
     private final HandlerScheduler scheduler;
     private final Executor loop;
     private final Function<HandlerThread, StepResult> body;
+    private final Runnable onRelease;
     private @Nullable Thread thread;
     private int inlineStepCount;
     /** Null between steps. */
@@ -41,7 +42,9 @@ final class HandlerThread implements Execution {
     private volatile boolean aborted;
 
     /** Creates an execution; {@code body} runs the handler, returns how its last step ends, and never throws. */
-    HandlerThread(HandlerScheduler scheduler, Executor loop, Function<HandlerThread, StepResult> body) {
+    HandlerThread(
+            HandlerScheduler scheduler, Executor loop, Function<HandlerThread, StepResult> body, Runnable onRelease) {
+        this.onRelease = onRelease;
         this.scheduler = scheduler;
         this.loop = loop;
         this.body = body;
@@ -69,6 +72,11 @@ final class HandlerThread implements Execution {
     public void abort() {
         aborted = true;
         unpark();
+    }
+
+    @Override
+    public void release() {
+        onRelease.run();
     }
 
     /** Returns the running step, or throws if the caller is not the handler or the call is over. */

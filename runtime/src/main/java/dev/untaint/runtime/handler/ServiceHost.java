@@ -32,8 +32,8 @@ public final class ServiceHost implements ServiceCode {
     private final ContextTickets tickets;
     private final EffectRunner effects;
     private final ServiceTraits traits;
-    private final HandlerInvoker invoker =
-            new HandlerInvoker(new CallMemory(Runtime.getRuntime().maxMemory() / 3));
+    private final HandlerInvoker invoker = new HandlerInvoker();
+    private final CallMemory callMemory = new CallMemory(Runtime.getRuntime().maxMemory() / 3);
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
 
     /** With {@code development}, clients may also call the handlers that are public only in development. */
@@ -86,13 +86,17 @@ public final class ServiceHost implements ServiceCode {
     public Execution createExecution(Invocation invocation) {
         HandlerDefinition<?, ?> definition =
                 Objects.requireNonNull(service.handlers().get(invocation.handler()));
+        // No client would repeat a child or a resubmitted request, so the load of other calls must not fail it.
+        CallMemory.Account memory = callMemory.openAccount(HandlerInvoker.hasClient(invocation.request()));
         return new HandlerThread(
                 scheduler,
                 loop,
                 thread -> invoker.invoke(
                         definition,
                         invocation,
-                        memory -> new HandlerContext(service, invocation, thread, tickets, memory)));
+                        memory,
+                        new HandlerContext(service, invocation, thread, tickets, memory)),
+                memory::close);
     }
 
     @Override

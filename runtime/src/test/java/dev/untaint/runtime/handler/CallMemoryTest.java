@@ -20,6 +20,12 @@ class CallMemoryTest {
             assertRefused(other, 8 << 20, ErrorCode.UNAVAILABLE);
             other.reserve(7 << 20);
             child.reserve(8 << 20);
+
+            large.resize(1 << 20);
+            other.reserve(8 << 20);
+            // An aborted handler may still run after its call has ended.
+            large.close();
+            large.reserve(1 << 20);
         }
 
         memory.openAccount(true).reserve(30 << 20);
