@@ -68,7 +68,7 @@ final class Call {
     long writePosition;
     /** Must be durable before the call counts as confirmed. */
     long readPosition;
-    /** The first step of a child request, or 0. */
+    /** The last record that has changed a child request's marker, or 0. */
     long markerPosition;
 
     /** The recorded steps that wrote, sent or emitted, and the command callees that are not known to have done none. */

@@ -129,7 +129,7 @@ final class CallRunner {
     /** Adds the outcome to the marker, so that a crash does not make a finished child request look interrupted. */
     private void recordChildEnd(Call call, Outcome outcome) {
         if (call.childDueMillis != 0 && call.stepCount > 1) {
-            session.stream.appendAttached(
+            call.markerPosition = session.stream.appendAttached(
                     new StreamRecord.ChildFinished(call.request.id(), call.childDueMillis, outcome));
         }
     }

@@ -153,7 +153,10 @@ final class EffectResolver {
         MemberEffect effect = resolution.effect;
         if (running.remove(effect.effectId()) != null) {
             runningPayloadBytes -= effect.payload().length;
-            session.effects.remove(effect.effectId(), effect.resolve(epoch, status));
+            long position = session.stream.append(effect.resolve(epoch, status));
+            if (status == EffectStatus.CANCELLED || status == EffectStatus.UNKNOWN) {
+                session.effects.remove(effect.effectId(), position);
+            }
             session.repair.addProgress();
             scheduleResume();
         }

@@ -200,15 +200,15 @@ final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
     }
 
-    /** Appends {@code record}, which ends the effect. Returns its position. Throws what a read of the store throws. */
-    long remove(long effectId, StreamRecord record) {
-        PendingEffect entry = findEntry(effectId);
-        long position = session.stream.append(record);
-        if (entry != null) {
+    /** Forgets a pending effect, which the record at {@code position} ends. */
+    void remove(long effectId, long position) {
+        PendingEffect entry = entries.get(effectId);
+        if (entry == null) {
+            pendingCount--;
+        } else {
             forgetEntry(entry);
-            removalPositions.put(effectId, position);
         }
-        return position;
+        removalPositions.put(effectId, position);
     }
 
     void onTick(long nowMillis) {
@@ -365,7 +365,8 @@ final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
         if (entries.containsKey(entry.id) && succeeded) {
             backlog.onConsumed();
-            lastExecutionPosition = remove(entry.id, new StreamRecord.EffectExecuted(entry.id));
+            lastExecutionPosition = session.stream.append(new StreamRecord.EffectExecuted(entry.id));
+            remove(entry.id, lastExecutionPosition);
         } else if (entries.containsKey(entry.id)) {
             retryLater(entry);
         }
