@@ -38,8 +38,8 @@ final class SignOffCommand implements Callable<Integer> {
     @Option(
             names = "--reviewed",
             paramLabel = "N",
-            description =
-                    "The total of the chosen effects that `repair worklist` showed. Required for those of a resubmission, whose number can grow.")
+            description = "The total of the chosen effects that `repair worklist` showed."
+                    + " Required for those of a resubmission, whose number can grow.")
     @Nullable Long reviewedTotal;
 
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")

@@ -56,7 +56,7 @@ public final class ExposedQueries {
     }
 
     /**
-     * Visits at least one read of each attempt of a query that observed a difference, for a committed or planned closure.
+     * Visits at least one read of each attempt of a query that differs without a committed or planned closure.
      * Other groups may do so too. The query is exposed unless {@link #findDiscarded} visits that attempt in any group.
      *
      * @param flushShards gets the ids of the shards whose reads matter, and has them appended before it returns

@@ -27,8 +27,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Finds the observation in one log group through which a member depends on its cause. The closure has only their ids,
- * and they may share fields that tainted nobody, so each shared field is folded up to the member's step. One thread uses
- * it at a time.
+ * and they may share fields that tainted nobody, so each shared field is folded up to the member's step. One thread
+ * uses it at a time.
  */
 public final class LinkSearch {
     private static final int MAX_RECORDS_PER_FOLD = 200_000;

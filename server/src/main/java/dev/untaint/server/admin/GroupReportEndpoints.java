@@ -126,8 +126,13 @@ final class GroupReportEndpoints {
     }
 
     private Part listChanges(Kind... kinds) {
-        return (source, scan, sink) ->
-                new ChangeScan(source, scan, services.replicas().getInspections(), Set.of(kinds), sink).run();
+        return (source, scan, sink) -> new ChangeScan(
+                        source,
+                        scan,
+                        services.replicas().getInspections().restrictTo(Set.copyOf(listLiveShards())),
+                        Set.of(kinds),
+                        sink)
+                .run();
     }
 
     private static Part listMembers(boolean undoneOnly) {
@@ -144,17 +149,20 @@ final class GroupReportEndpoints {
         return Json.createObject().put("request_id", Ids.formatRequestId(requestId));
     }
 
+    private List<Integer> listLiveShards() {
+        LocalReplicas local = services.local();
+        return local.selectLiveShards(local.readGroup(LogGroup::getStreams).stream()
+                .map(StreamState::shardId)
+                .toList());
+    }
+
     private void listAnsweringShards(Context context) {
-        List<Integer> liveIds = services.local()
-                .selectLiveShards(services.local().readGroup(LogGroup::getStreams).stream()
-                        .map(StreamState::shardId)
-                        .toList());
         Json.respond(
                 context,
                 services
                         .replicas()
                         .getInspections()
-                        .selectAnswering(liveIds, false, LeaderClient.SHORT_TIMEOUT)
+                        .selectAnswering(listLiveShards(), false, LeaderClient.SHORT_TIMEOUT)
                         .stream()
                         .map(shardId -> services.getTopology().getShard(shardId).getName())
                         .toList());

@@ -224,8 +224,7 @@ final class RepairEndpoints {
                 RepairStatusJson.create(
                                 status.withBlockedOn(List.of(Coordinator.METADATA_GROUP_NAME)),
                                 local.getClusterTimeMillis(),
-                                List.of(
-                                        "the metadata group did not answer, so this state and its counts may be outdated"))
+                                List.of("the metadata group did not answer, so this status may be outdated"))
                         .putPOJO(
                                 "progress",
                                 Json.createObject().putNull("fraction").putNull("remaining_seconds")));

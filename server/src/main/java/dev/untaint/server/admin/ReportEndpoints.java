@@ -20,8 +20,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The lists and the summary of a repair. A stream is computed by the groups' leaders for each call, and starts once
- * all parts have arrived, so that its status and headers are true. Pages and the summary come from the coordinator's {@link Reports}.
+ * The lists and the summary of a repair. A stream is computed by the groups' leaders for each call, and starts
+ * once all parts have arrived, so that its status and headers are true. Pages and the summary come from the
+ * coordinator's {@link Reports}.
  */
 final class ReportEndpoints {
     /** Marks each row of an incomplete stream, because a saved file has no headers. */

@@ -60,8 +60,8 @@ final class WorklistView {
     }
 
     /**
-     * A sign-off of schema version 3 has only a count. It covers the effects from before its time if they are that many,
-     * and otherwise none, so that a person sees them again.
+     * A sign-off of schema version 3 has only a count. It covers the effects from before its time if they are that
+     * many, and otherwise none, so that a person sees them again.
      */
     private static long[] listSignedIds(SignOff.CategorySize signed, long timeMillis, LongArrayList ids) {
         if (signed.effectIds().length > 0) {

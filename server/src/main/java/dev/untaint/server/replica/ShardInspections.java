@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -62,10 +63,37 @@ public final class ShardInspections implements ShardInspector {
 
     @Override
     public Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
+        return inspectGroup(this, flush, timeout);
+    }
+
+    /** Returns an inspector for which the other shards are silent at once, and not after each timeout. */
+    public ShardInspector restrictTo(Set<Integer> liveShardIds) {
+        return new ShardInspector() {
+            @Override
+            public CompletableFuture<Optional<Inspected>> inspect(
+                    int shardId,
+                    boolean flush,
+                    List<InspectionMessage.KeyPreview> keys,
+                    List<InspectionMessage.EffectPreview> effects,
+                    Duration timeout) {
+                return liveShardIds.contains(shardId)
+                        ? ShardInspections.this.inspect(shardId, flush, keys, effects, timeout)
+                        : CompletableFuture.completedFuture(Optional.empty());
+            }
+
+            @Override
+            public Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
+                return ShardInspections.this.inspectGroup(this, flush, timeout);
+            }
+        };
+    }
+
+    private Map<ShardInfo, Optional<Inspected>> inspectGroup(
+            ShardInspector inspector, boolean flush, Duration timeout) {
         Map<ShardInfo, CompletableFuture<Optional<Inspected>>> futures = new LinkedHashMap<>();
         for (ShardInfo shard : node.topology().get().getShards()) {
             if (shard.group() == node.getGroup()) {
-                futures.put(shard, inspect(shard.id(), flush, List.of(), List.of(), timeout));
+                futures.put(shard, inspector.inspect(shard.id(), flush, List.of(), List.of(), timeout));
             }
         }
         Map<ShardInfo, Optional<Inspected>> answers = new LinkedHashMap<>();

@@ -66,8 +66,7 @@ public final class RepairStatusJson {
                 .putNull("changed_fields")
                 .putPOJO(
                         "warnings",
-                        List.of(
-                                "the metadata group did not answer, so the counts and whether the repair has committed are unknown"));
+                        List.of("the metadata group did not answer, so the epoch and the counts are unknown"));
     }
 
     private static ObjectNode createHeader(long repairId, RepairStatus.Phase phase, List<String> blockedOn) {
