@@ -224,9 +224,9 @@ declare namespace Api {
   interface ResubmittedRequest {
     original_request_id: string;
     request_id: string | null;
-    service: string;
-    key: string;
-    handler: string;
+    service: string | null;
+    key: string | null;
+    handler: string | null;
     status: string;
     reason: string | null;
   }

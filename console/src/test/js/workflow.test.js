@@ -294,6 +294,10 @@ describe("the console", () => {
       (await operator.readTable("Outcome of each request")).map((row) => row[5]),
       Array(4).fill("Marked as malicious"),
     );
+    await operator.clickButton("Retry skipped requests");
+    await operator.clickButton("Confirm");
+    await operator.page.getByRole("dialog").waitFor({ state: "hidden" });
+    await operator.waitForMetric("Completed", "61");
     const { body } = await cluster.callGateway("ada", "view_dashboard", { id: "ada" });
     assert.equal(JSON.parse(body).balanceCents, 61 * PRICE_CENTS * 0.8);
   });

@@ -150,19 +150,7 @@ class ResubmissionTest {
                 "the resubmission is done",
                 () -> !scenario.getSimulation().getResponder().hasWork());
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
-        var failed = (ResubmissionResult.Ran)
-                Objects.requireNonNull(scenario.listDurableRecords(A, StreamRecord.Resubmitted.class)
-                        .getLast()
-                        .result());
-        assertThat(failed.outcome()).isEqualTo(Outcome.OUTCOME_UNKNOWN);
-
-        Administrator administrator = scenario.getSimulation().getAdministrator();
-        administrator.createRepair(
-                now -> new Selector(null, 0, now, new long[] {failed.requestId()}, null), true, _ -> {});
-        scenario.waitUntil(
-                "its steps are undone",
-                () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
-        administrator.submitAfter(0, new MetadataCommand.Resubmit(2, 100, true, true));
+        retryLastRequest(Outcome.OUTCOME_UNKNOWN);
 
         scenario.assertPromisesHold();
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
@@ -183,6 +171,67 @@ class ResubmissionTest {
     }
 
     @Test
+    void skipsTheReaderOfAWriteWhoseConflictTheCallerIgnored() {
+        Program write = Program.createCommand(B, new Instruction.Add("paid", 1), set(5));
+        scenario.runCommand(USER, A, GET, new Instruction.Sleep(1_000), new Instruction.Call(List.of(write), true));
+        scenario.runCommand(USER, B, new Instruction.Get("paid"), new Instruction.Add("shipped", 1));
+        startRepairAndResubmission();
+        scenario.runCommand(USER, B, set(7));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Resubmitted.class)
+                        .getLast()
+                        .result())
+                .isInstanceOfSatisfying(
+                        ResubmissionResult.Skipped.class,
+                        skipped -> assertThat(skipped.reason())
+                                .isEqualTo(ResubmissionResult.SkipReason.DEPENDENCY_SKIPPED));
+    }
+
+    @Test
+    void retriesAFailedRequestWhoseOwnLastStepSucceeded() {
+        scenario.runCommand(USER, A, GET, add(1), new Instruction.Send(Program.createCommand(B, add(1)), 0));
+        scenario.runFor(500);
+        scenario.startRepair();
+        scenario.waitForDone();
+        scenario.runCommand(USER, B, add(Long.MAX_VALUE));
+        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
+        scenario.waitUntil(
+                "the resubmission is done",
+                () -> !scenario.getSimulation().getResponder().hasWork());
+        assertThat(getResult(0).failed()).isEqualTo(1);
+        scenario.runCommand(USER, B, add(-Long.MAX_VALUE));
+
+        retryLastRequest(Outcome.OK);
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void listsMembersWhoseFirstStepHasExpired() {
+        Scenario expiring = new Scenario(5_000);
+        expiring.runFor(2_000);
+        expiring.runCommand(FORGER, A, set(99));
+        expiring.runCommand(USER, B, call(Program.createCommand(A, GET, new Instruction.Add("sales", 1))));
+        Administrator administrator = expiring.getSimulation().getAdministrator();
+        administrator.createRepair(now -> new Selector(FORGER, now - 1_000, now, null, null), false, _ -> {});
+        administrator.submitAfter(7_000_000, new MetadataCommand.Apply(1, Long.MAX_VALUE));
+        expiring.waitForDone();
+        expiring.runFor(2_500);
+        expiring.getSimulation().getResponder().resubmitWhenDone(1, 100);
+
+        expiring.assertPromisesHold();
+        assertThat(expiring.listDurableRecords(B, StreamRecord.Resubmitted.class))
+                .singleElement()
+                .extracting(StreamRecord.Resubmitted::result)
+                .isInstanceOfSatisfying(
+                        ResubmissionResult.Skipped.class,
+                        skipped ->
+                                assertThat(skipped.reason()).isEqualTo(ResubmissionResult.SkipReason.HISTORY_EXPIRED));
+    }
+
+    @Test
     void keepsToTheRateOverSeveralPages() {
         for (int count = 0; count < 600; count++) {
             scenario.runCommand(USER, new ServiceKey("s0", "k" + count), call(Program.createQuery(A, GET)), add(1));
@@ -200,6 +249,25 @@ class ResubmissionTest {
         scenario.waitForDone();
         scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
         scenario.waitUntil("a request is resubmitted", () -> countStartedRequests() > 0);
+    }
+
+    /** Undoes the steps of the last resubmitted request, and resubmits that repair. */
+    private void retryLastRequest(Outcome expectedOutcome) {
+        ResubmissionResult.Ran failed = scenario.listDurableRecords(A, StreamRecord.Resubmitted.class).stream()
+                .map(StreamRecord.Resubmitted::result)
+                .filter(ResubmissionResult.Ran.class::isInstance)
+                .map(ResubmissionResult.Ran.class::cast)
+                .toList()
+                .getLast();
+        assertThat(failed.outcome()).isEqualTo(expectedOutcome);
+
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        administrator.createRepair(
+                now -> new Selector(null, 0, now, new long[] {failed.requestId()}, null), true, _ -> {});
+        scenario.waitUntil(
+                "its steps are undone",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
+        administrator.submitAfter(0, new MetadataCommand.Resubmit(2, 100, true, true));
     }
 
     private long countStartedRequests() {

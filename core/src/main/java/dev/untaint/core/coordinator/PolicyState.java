@@ -121,15 +121,11 @@ public final class PolicyState {
         if (starts && handingOver) {
             return new Conflict("a layout change is handing over; try again");
         }
-        if (starts || (current != null && current.result() == null)) {
+        boolean changesRate = running != null && running.repairId() == id;
+        if (starts || changesRate) {
+            boolean retryFailed = running == null ? resubmit.retryFailed() : running.retryFailed();
             resubmissions.put(
-                    id,
-                    new Resubmission(
-                            id,
-                            done.commit().epoch(),
-                            resubmit.requestsPerSecond(),
-                            starts || current == null ? resubmit.retryFailed() : current.retryFailed(),
-                            null));
+                    id, new Resubmission(id, done.commit().epoch(), resubmit.requestsPerSecond(), retryFailed, null));
         }
         return new Accepted(id);
     }

@@ -242,6 +242,8 @@ final class ResubmissionScheduler {
                         Objects.requireNonNull(running.get(end.requestId())).onEnded(end.requestId(), end.outcome());
                         progressMillis = term.node.getMonotonicMillis();
                     }
+                    answer.conflictedIds()
+                            .forEach(id -> Objects.requireNonNull(ended.get(id)).onConflict());
                     for (Answer.Sent sent : answer.sent()) {
                         Objects.requireNonNull(ended.get(sent.senderId())).onSent(sent.childId(), sent.delayMillis());
                     }

@@ -93,7 +93,7 @@ public sealed interface StreamRecord {
     @Tag(30)
     record BaseEntries(List<byte[]> keys, List<byte[]> values) implements StreamRecord {}
 
-    /** The shard's new progress, and the request whose skipping or end led to it. */
+    /** A resubmission has skipped a request, or one has ended. Only schema version 3 may lack {@code result}. */
     @Tag(20)
     record Resubmitted(
             ResubmissionProgress progress, @Nullable ResubmissionResult result) implements RepairRecord {

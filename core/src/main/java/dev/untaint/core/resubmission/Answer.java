@@ -18,8 +18,9 @@ public sealed interface Answer {
     @Tag(2)
     record Results(List<ResubmissionResult> results) implements Answer {}
 
+    /** {@code conflictedIds} had a call fail on a write conflict, which their code may have ignored. */
     @Tag(3)
-    record Tracked(List<Ended> ended, List<Sent> sent) implements Answer {}
+    record Tracked(List<Ended> ended, List<Sent> sent, List<Long> conflictedIds) implements Answer {}
 
     record Ended(long requestId, Outcome outcome) {}
 

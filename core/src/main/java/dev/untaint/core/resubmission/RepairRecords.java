@@ -4,8 +4,10 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ final class RepairRecords {
     private final Long2ObjectOpenHashMap<List<Rerun.PriorEffect>> effectsByRequest = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<ResubmissionResult> resultsByOriginal = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<Outcome> outcomesByRequest = new Long2ObjectOpenHashMap<>();
+    private final LongOpenHashSet conflictedIds = new LongOpenHashSet();
     private final List<PlanEntry.Replacement> replacements = new ArrayList<>();
 
     /** A repair resolves every effect of its members. After a split, that record and the emit may be in two groups. */
@@ -25,6 +28,9 @@ final class RepairRecords {
                         .computeIfAbsent(resolved.requestId(), _ -> new ArrayList<>(1))
                         .add(EffectRule.describeEffect(
                                 service, resolved.type(), resolved.payload(), resolved.status())));
+        if (record instanceof StreamRecord.Withheld withheld && withheld.kind() == WithheldKind.CONFLICTING_WRITE) {
+            conflictedIds.add(withheld.requestId());
+        }
         switch (record instanceof StreamRecord.Resubmitted resubmitted ? resubmitted.result() : null) {
             case null -> {}
             case ResubmissionResult.Skipped skipped -> resultsByOriginal.put(skipped.originalId(), skipped);
@@ -54,6 +60,10 @@ final class RepairRecords {
     /** Returns null unless {@code requestId} is a resubmitted request, or a descendant of one, that has ended. */
     @Nullable Outcome findOutcome(long requestId) {
         return outcomesByRequest.get(requestId);
+    }
+
+    boolean hasConflicted(long requestId) {
+        return conflictedIds.contains(requestId);
     }
 
     List<PlanEntry.Replacement> getReplacements() {

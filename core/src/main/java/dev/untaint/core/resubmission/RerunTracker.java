@@ -74,6 +74,10 @@ public final class RerunTracker {
         }
     }
 
+    public void onConflict() {
+        missing = true;
+    }
+
     public boolean hasFailed() {
         return failed;
     }

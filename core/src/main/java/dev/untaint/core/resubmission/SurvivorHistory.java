@@ -159,7 +159,7 @@ public final class SurvivorHistory {
 
     public Answer trackRequests(Question.TrackRequests question) {
         RepairRecords records = getRepairRecords();
-        var answer = new Answer.Tracked(new ArrayList<>(), new ArrayList<>());
+        var answer = new Answer.Tracked(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (long requestId : question.runningIds()) {
             Outcome outcome = records.findOutcome(requestId);
             if (outcome != null) {
@@ -167,6 +167,9 @@ public final class SurvivorHistory {
             }
         }
         for (long requestId : question.endedIds()) {
+            if (records.hasConflicted(requestId)) {
+                answer.conflictedIds().add(requestId);
+            }
             history.find(Index.REQUEST, Terms.ofRequest(requestId), 0, Long.MAX_VALUE, stored -> {
                 if (stored.record() instanceof StreamRecord.Step step
                         && step.request().id() == requestId) {

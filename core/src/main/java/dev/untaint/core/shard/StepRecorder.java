@@ -102,9 +102,8 @@ final class StepRecorder {
     }
 
     private boolean isResubmittableClientRequest(Call call) {
-        return call.request.parentId() == Ids.NONE
-                && context.code.findHandler(call.handler) instanceof HandlerInfo handler
-                && handler.resubmittable();
+        HandlerInfo handler = context.code.findHandler(call.handler);
+        return call.request.parentId() == Ids.NONE && handler != null && handler.resubmittable();
     }
 
     /**

@@ -9,7 +9,6 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +29,6 @@ public final class StoreLayout {
     public static final int FORMAT_VERSION = 3;
 
     public static final Codec<Long> NUMBER_CODEC = Codecs.get(Long.class);
-    public static final Codec<ResubmissionProgress> PROGRESS_CODEC = Codecs.get(ResubmissionProgress.class);
 
     /** The last activated epoch. */
     public static final long REPAIR_EPOCH = 0;
@@ -55,10 +53,8 @@ public final class StoreLayout {
             case StreamRecord.QueryBatch _,
                     StreamRecord.QueryDiscarded _,
                     StreamRecord.Withheld _,
+                    StreamRecord.Resubmitted _,
                     StreamRecord.IrreversibleEffects _ -> {}
-            case StreamRecord.Resubmitted resubmitted ->
-                sink.accept(
-                        new Mutation(Table.RESUBMISSION.createKey(0), PROGRESS_CODEC.encode(resubmitted.progress())));
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.ChildFinished finished ->
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));

@@ -22,7 +22,7 @@ public enum Table {
     QUEUE('Q'),
     /** By one of the {@code REPAIR_} constants of {@link StoreLayout}: a number. */
     REPAIR('R'),
-    /** One entry, with id 0: the progress of the last resubmission. */
+    /** Unused. Stores of earlier releases may have one entry, which nothing reads. */
     RESUBMISSION('U');
 
     private final byte tag;

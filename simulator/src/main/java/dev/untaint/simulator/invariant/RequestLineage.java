@@ -106,7 +106,8 @@ final class RequestLineage {
             current = getRequest(Objects.requireNonNull(current.rerun()).originalId());
             ids.add(current.id());
         }
-        if (current.rerun() instanceof Rerun rerun) {
+        Rerun rerun = current.rerun();
+        if (rerun != null) {
             listOriginals(rerun.originalId())
                     .forEach(rootId -> listTree(rootId).stream().skip(1).forEach(ids::add));
         }

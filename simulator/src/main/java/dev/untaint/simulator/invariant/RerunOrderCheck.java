@@ -48,7 +48,8 @@ final class RerunOrderCheck {
             listOps(List.of(durable))
                     .forEach(op -> opsByKey.computeIfAbsent(op.key, _ -> new ArrayList<>())
                             .add(op));
-            if (step.callPath().equals(Rerun.SENDER_PATH) && step.request().rerun() instanceof Rerun rerun) {
+            Rerun rerun = step.request().rerun();
+            if (rerun != null && step.callPath().equals(Rerun.SENDER_PATH)) {
                 startEpochsByOriginal.put(rerun.originalId(), step.epoch());
             }
         });

@@ -41,7 +41,8 @@ final class ResubmissionInvariant implements Invariant {
         RerunOrderCheck order = new RerunOrderCheck(run, lineage, report);
         Set<Long> originalIds = new HashSet<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            if (step.callPath().equals(Rerun.SENDER_PATH) && step.request().rerun() instanceof Rerun rerun) {
+            Rerun rerun = step.request().rerun();
+            if (rerun != null && step.callPath().equals(Rerun.SENDER_PATH)) {
                 long originalId = rerun.originalId();
                 if (!originalIds.add(originalId)) {
                     report.accept("request " + originalId + " ran again twice: " + durable);
@@ -98,8 +99,7 @@ final class ResubmissionInvariant implements Invariant {
                 .map(id -> collectEffectIds(lineage, lineage.listTree(id)))
                 .toList();
         List<Long> ownIds = lineage.listTree(rerun.requestId()).stream()
-                .filter(id ->
-                        lineage.getRequest(id).rerun() instanceof Rerun own && own.requestId() == rerun.requestId())
+                .filter(id -> rerun.equals(lineage.getRequest(id).rerun()))
                 .toList();
         collectEffectIds(lineage, ownIds).forEach((target, effectIds) -> {
             List<Long> priorIds = originals.stream()

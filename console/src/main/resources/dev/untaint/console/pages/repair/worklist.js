@@ -28,6 +28,7 @@ const FILTERS = [
     "compensation_failed",
     "changed_effect",
     "compensated_effect",
+    "new_effect",
   ]),
   { name: "open", label: "Sign-off", options: { "": "any", true: "open" } },
 ];
