@@ -226,7 +226,8 @@ class ContainAndResubmitTest {
         assertThat(admin.getList(AdminClient.getResubmissionPath(repairId) + "/requests"))
                 .extracting(row ->
                         row.path("status").asString() + " " + row.path("reason").asString(""))
-                .containsExactlyInAnyOrder("skipped marked", "completed ", "failed descendant_failed");
+                .containsExactlyInAnyOrder(
+                        "skipped marked", "skipped parent_undone", "completed ", "failed descendant_failed");
         assertThat(readFields("s0", "n").toString()).isEqualTo("{\"refunds\":1}");
     }
 

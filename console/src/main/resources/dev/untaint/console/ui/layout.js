@@ -9,7 +9,10 @@ import { renderText } from "./text.js";
 const STATUSES_BY_SEVERITY = [
   ["success", ["done", "compensated", "completed", "accepted"]],
   ["info", ["tracing", "planned", "staging", "fencing", "applying", "running", "compensable", "read"]],
-  ["warning", ["tainted", "unknown", "write", "open", "changed_effect", "compensated_effect", "new_effect", "conflicting_write"]],
+  [
+    "warning",
+    ["tainted", "unknown", "write", "open", "changed_effect", "compensated_effect", "new_effect", "conflicting_write"],
+  ],
   ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect"]],
 ];
 
