@@ -67,7 +67,7 @@ public final class FaultyDisk implements AutoCloseable {
                 .orElse(null);
     }
 
-    /** Injects {@code fault} once, after {@code skippedCount} operations that satisfy {@code newFilter} by file name. */
+    /** Injects {@code fault} once, after {@code skippedCount} operations that {@code newFilter} selects. */
     public synchronized void scheduleFault(
             Fault fault, int skippedCount, BiPredicate<FileOperation, String> newFilter) {
         pendingFault = fault;
