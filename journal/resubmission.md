@@ -2,61 +2,88 @@
 
 ## Problem
 
-Run up to 2 million undone requests again: exactly once, in order per key, without overwriting a later write or repeating an effect. A
-request is not a transaction, so whatever stops one midway leaves its earlier steps behind. The rejected options below were reasoned
-about, not built.
+Run undone requests again without making a value wrong or losing a request silently. A request is not a transaction, so whatever stops one
+midway leaves its earlier steps behind.
 
-## Who drives it
+The first design let each shard run its own requests in the order of their first steps, and dropped a blind `set` that a later one had
+replaced (the Thomas write rule). Black-box runs showed 124 of 200 cancelled orders ending as paid, payouts before their credits, and 83
+cards charged twice by the idempotent retry of a skipped request. An `add` landed after a later `set`, and a dropped `set` stayed lost when
+its successor was undone.
 
-A cursor on the coordinator would need a second protocol to make "started" atomic with the start. So the shard of the root key drives it,
-and its cursor is in the same append as a `send` to itself. The outbox and the markers then give exactly-once delivery. Id order is not the
-order on a key, because a child request gets its id when it is sent, so the order is by the position of the first step.
+## Why the simulator missed it
 
-The `send` is a step of the original's sender. With a sender of its own, a later repair that undid the checkout would have left the
-resubmitted settlement in place.
+The old invariant restated the mechanism instead of the rule.
+
+| it checked | so it missed |
+|---|---|
+| the order of first steps on one root key | any order between requests with different root keys |
+| a `set` against later writes of requests that were not resubmitted | two resubmitted requests overwriting each other, and every `add` |
+| the ops that were recorded; the simulated service even turned a dropped `set` into a `get` | dropped writes |
+| an `emit` against its own original's effects | an effect that the original never emitted |
+| no reads | a request that ran without the write that it had read |
+| a result for each member with a first step, and none with a short retention | expired members |
+| the selector against each request's own id | a forgery under a new id |
+
+It now compares pairs of ops on a key. Of 300 random seeds, none fails; 43 fail with the order removed, 38 without the dependency rule, and 37
+when only a `set` can conflict. `RandomResubmissionTest` also compares the final values with those of the completed originals. With 800 seeds it
+compared 741 runs with 28,856 completed requests, and 800 more with faults passed. Its first version failed on a program that raced with its own
+child on one key, which no order of requests can repeat, so it excludes those.
+
+## Order
+
+The rejected options were reasoned about, not built.
+
+| option | verdict |
+|---|---|
+| One request at a time, by id | Ids of different shards follow different clocks, and a request that started first may reach a field second. |
+| Keep each shard's cursor, and wait for predecessors on other shards | The cursor's order and a field's order form cycles as soon as requests overlap. |
+| Order all requests that share a key | Every Tamberlo settlement adds to one fee counter, so all would run one at a time. |
+| One graph of the accesses that do not commute, on one leader | Chosen. It needs memory in proportion to the closure. |
+
+Field edges alone are not enough: two requests that only checked a forged stock of 0 both write once it is repaired, and the first must get the
+last item. So command steps on a key are ordered too. Those edges may be ignored on a cycle, since overlapping requests form many. An `at_least`
+that no subset of the undone adds can change has no edges, or every settlement would depend on the skipped requests that share its quota counter.
+
+The `send` that starts a request is a step of the original's sender. With a sender of its own, a later repair that undid the checkout would have
+left the resubmitted settlement in place.
 
 ## Later writes
 
 | option | verdict |
 |---|---|
 | Compare the field's version | A compensation raises it too, and a deleted field has none. |
-| Store the last surviving write with each field | Costs every write, and needs tombstones. |
-| Skip the request if any field that it set was written later | Each Tamberlo settlement sets its seller's `last_subject`. In the demo 2,276 of 2,380 had been superseded, so almost nothing would come back. |
-| Fail the step | The same requests would stop after posting their entry, and before counting their fee. |
-| Drop a blind write that a later `set` has replaced (the Thomas write rule); treat any other overwrite as a conflict | Chosen. The field ends as if the request had run at its original time. |
+| Drop the write, and record a read of the field, so that undoing the successor taints the request | The write is still lost if the successor stored the value from before it. |
+| Let an `add` follow a later `set` that had read the field | Right for a withdrawal, wrong for a stock count that reads the old value only to return it. |
+| Skip the whole request | Chosen. |
 
-A conflict that the history shows keeps the request from starting. Only one that arises later, or on a field that the original did not
-write, can fail a step. Order is by position on the key, since times tie within a millisecond and differ between shards. For a field that the
-original did not write there is only the time, and a tie counts as later.
-
-The guard does not track a read in one call and the write in another. Such a write counts as blind, and is listed if it is dropped.
+The price is high for a service with a shared "last" field. Each Tamberlo settlement used to set its seller's `last_subject`, and in one demo
+1,005 of 1,121 of those writes were dropped. The settlement now adds to a counter instead, a withdrawal subtracts the balance instead of setting 0, and
+`keep_maximum` is declared commutative. The number of writes per request is unchanged.
 
 ## Effects
 
-A changed payout may be emitted on another key, so the emitting shard cannot decide from its own history. The group collects the effects of the
-whole original tree from all groups, and they travel with the request. A compensated effect is not executed again, but silence would lose a
-reservation that the request needs, so it goes on the worklist.
+The effects of the whole original tree travel with the request. They come from the repair's status records alone, because a shard split can put an
+`emit` and its status in different groups. A compensated effect is not executed again, but silence would lose a reservation that the request
+needs, so it goes on the worklist.
 
-The first version joined each `emit` with its status in one group. A shard split puts the two in different groups, which would have
-turned a cancelled effect into a suppressed one. The statuses alone now supply the effects.
+An `emit` also needs a counterpart at the same key, handler, call path and ordinal. So the effects of a child whose original never started are
+held. One gap remains: a rerun that sends more children to one key and handler than its original lets each of them use the same cancelled effect.
 
-## Partly run requests
+## Outcomes and failures
 
-The first version sent calls as any request does. A callee that was down would have failed every request at the full rate, each after its
-first steps. Calls now wait for a probe's answer, and at most 32 requests run per shard.
+A client's request without a recorded outcome may have been retried, so it cannot run again. The response therefore waits for the outcome
+record, but only for resubmittable handlers: it costs one more commit when the last step has no op.
 
 A crash still fails the multi-step requests that are in flight. Undoing them automatically was rejected: their closure may hold honest
 requests that nobody has reviewed. They are listed, an ordinary repair undoes them by id, and `--retry-failed` runs them again.
 
 ## Measured
 
-One run each, without live traffic during the resubmission, on a 32-core machine that other work kept busy. The oracle found every
-settlement at the right rate. A closure of 2 million members has not been run.
+One run each, on a 32-core machine that other work kept busy. Larger closures have not been run with this design.
 
-| run | load average | undone | resubmitted | seconds |
-|---|---|---|---|---|
-| `untaint demo` on 2 cores, 75 s in all | about 45 | 4,572 | 2,380 | 19.2 |
-| `medium.yaml` with `history.commands=400000`; 2 ledger shards at the default 500 requests/s each | about 110 | 90,178 | 46,083 | 74.6 |
-
-With the guards, the saved cursor, the refusal and the holds all disabled, 140 of 400 simulator seeds failed, with overwritten fields,
-repeated effects, second runs, accepted commands and an executed effect among the violations.
+| run | resubmitted | seconds |
+|---|---|---|
+| `untaint demo`, first design; 24.4 s in all | 1,121 | 2.54 |
+| `untaint demo` | 1,118 | 3.17 |
+| `untaint demo` beside eight other clusters, load average 36; 30.6 s in all | 1,113 | 4.87 |
+| Requests that all read one key through a command handler, at that load; with the repair and the command's start | 400 | 18.8 |
