@@ -15,7 +15,10 @@ record ContainmentTraces(List<TraceRun> runs, boolean hasAllRuns) {
     static ContainmentTraces select(Policy policy, Collection<TraceRun> allRuns) {
         List<List<Containment>> sets = ContainmentScope.listTracedSets(policy);
         List<TraceRun> runs = allRuns.stream()
-                .filter(run -> run.findScope() instanceof ContainmentScope scope && sets.contains(scope.containments()))
+                .filter(run -> {
+                    ContainmentScope scope = run.findScope();
+                    return scope != null && sets.contains(scope.containments());
+                })
                 .toList();
         return new ContainmentTraces(runs, runs.size() == sets.size());
     }

@@ -16,8 +16,8 @@ public record ContainmentScope(List<Containment> containments, long[] excludedId
     private static final long MAX_EXPIRY_MARGIN_MILLIS = 60_000;
 
     /**
-     * Returns the sets that each need a run: each containment alone, and all together. An {@code at_least} can depend on
-     * the writes of two principals, and on neither alone.
+     * Returns the sets that each need a run: each containment alone, and all together. An {@code at_least} can depend
+     * on the writes of two principals, and on neither alone.
      */
     public static List<List<Containment>> listTracedSets(Policy policy) {
         List<List<Containment>> sets = new ArrayList<>();

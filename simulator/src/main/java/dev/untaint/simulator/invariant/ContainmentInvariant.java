@@ -84,10 +84,10 @@ final class ContainmentInvariant implements Invariant {
                 if (op instanceof Op.Send send) {
                     sendTimestamps.put(send.childId(), durable.timestamp());
                 } else if (op instanceof Op.Emit emit
-                        && attemptTimestamps.get(emit.effectId()) instanceof Long attemptTimestamp
+                        && attemptTimestamps.containsKey(emit.effectId())
                         && startsDuring(
                                 last, durable.timestamp(), Ids.getTimeMillis(emit.effectId()) + emit.delayMillis())
-                        && taint.isCertain(requestId, durable.timestamp(), attemptTimestamp)) {
+                        && taint.isCertain(requestId, durable.timestamp(), attemptTimestamps.get(emit.effectId()))) {
                     String kind = hasPrincipal(periods, step.request()) ? "own" : "tainted";
                     report.accept("the " + kind + " effect " + emit.effectId() + " of " + step.request()
                             + " was attempted during " + periods);
@@ -96,7 +96,7 @@ final class ContainmentInvariant implements Invariant {
         });
     }
 
-    /** Returns whether work that was recorded at {@code timestamp}, and runs at {@code timeMillis}, follows the start. */
+    /** Returns whether work recorded at {@code timestamp}, which runs at {@code timeMillis}, follows the start. */
     private static boolean startsDuring(ContainedPeriod period, long timestamp, long timeMillis) {
         return timestamp > period.startTimestamp() || timeMillis - MAX_CLOCK_LEAD_MILLIS > period.startMillis();
     }
@@ -145,7 +145,8 @@ final class ContainmentInvariant implements Invariant {
         private Set<Long> findHonestIds(int epoch) {
             Set<Long> ids = new HashSet<>();
             for (Closure closure : run.model().getClosures()) {
-                if (closure.epoch() <= epoch && closure.selector().excludedIds() instanceof long[] excludedIds) {
+                long[] excludedIds = closure.selector().excludedIds();
+                if (closure.epoch() <= epoch && excludedIds != null) {
                     Arrays.stream(excludedIds).forEach(ids::add);
                 }
             }
@@ -167,7 +168,8 @@ final class ContainmentInvariant implements Invariant {
         }
 
         private static long getOriginalId(RequestInfo request) {
-            return request.rerun() instanceof Rerun rerun ? rerun.originalId() : request.id();
+            Rerun rerun = request.rerun();
+            return rerun != null ? rerun.originalId() : request.id();
         }
     }
 }
