@@ -12,6 +12,10 @@ groups:
         for: 30s
         annotations:
           summary: The metadata group has no leader, so no repair can start or finish.
+      - alert: UntaintLogStopped
+        expr: untaint_log_stopped == 1
+        annotations:
+          summary: '{{ $labels.instance }} may have lost acknowledged writes. Its /health/ready says what to do.'
       - alert: UntaintLogLag
         expr: untaint_log_backlog_bytes > 8e6
         for: 1m

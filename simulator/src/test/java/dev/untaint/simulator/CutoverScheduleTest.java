@@ -195,6 +195,8 @@ class CutoverScheduleTest {
                 scenario.getCluster().getDurableState().getStreams().getFirst().writerEpoch();
         var oldOwner = scenario.holdMessages(envelope -> switch (envelope.message()) {
             case StreamMessage.Append append -> envelope.sender() == SHARD_A && append.writerEpoch() == writerEpoch;
+            case StreamMessage.StreamClosed closed ->
+                envelope.receiver() == SHARD_A && closed.writerEpoch() == writerEpoch;
             case StreamMessage.ShardDirective directive ->
                 envelope.receiver() == SHARD_A && directive.writerEpoch() == writerEpoch;
             default -> false;

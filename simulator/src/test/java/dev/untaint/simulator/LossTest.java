@@ -12,6 +12,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.AdminToken;
 import dev.untaint.core.coordinator.CommandResult;
@@ -21,6 +22,7 @@ import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.Shard;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.simulator.cluster.Cluster;
@@ -106,6 +108,20 @@ class LossTest {
 
         GroupBackup.create(cluster, 0).restore();
         old.restore();
+        restartShard(B, new InMemoryStore());
+
+        assertStopped(B, 1);
+    }
+
+    @Test
+    void committedRepairWitnessesALossThatNoReceiptCovers() {
+        scenario.runCommand(FORGER, B, add(100));
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        var checks = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope);
+        runRepair(1_000, 1);
+
+        old.restore();
+        checks.discard();
         restartShard(B, new InMemoryStore());
 
         assertStopped(B, 1);
@@ -212,8 +228,8 @@ class LossTest {
 
         old.restore();
         restartShard(A, new InMemoryStore());
-        scenario.runFor(3_000);
 
+        assertStopped(A, 0);
         assertThat(getCoordinator().isLeader()).isFalse();
         assertThat(getCoordinator().getLineage().getProblem()).contains("log group 1 has seen", "--group 0");
     }
@@ -298,7 +314,11 @@ class LossTest {
     }
 
     private void assertStopped(ServiceKey key, int group) {
-        scenario.runFor(9_000);
+        Shard shard = scenario.getShard(key).getNewestInstance().shard();
+        cluster.getEvents().runUntil(() -> !shard.isServing(), Leases.EXPIRY_MILLIS);
+        assertThat(cluster.getEvents().runUntil(shard::isServing, 15_000))
+                .as("%s is served", key)
+                .isFalse();
         ClientRequest query = scenario.startQuery(key, GET);
         assertThat(scenario.waitForOutcome(query)).isEqualTo(Outcome.UNAVAILABLE);
         assertThat(query.getResponse().output().getMessage()).contains("accept-loss --dir DIR --group " + group);

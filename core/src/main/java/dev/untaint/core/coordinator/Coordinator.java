@@ -38,6 +38,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     private final ReplicatedLog log;
     private final MetadataState state;
     private final Map<Long, RepairProgress> progressByRepair = new HashMap<>();
+    private final long createdMillis;
     private @Nullable LossGuard guard;
     private @Nullable MetadataResumption resumption;
     private @Nullable CoordinatorLeader leader;
@@ -54,6 +55,11 @@ public final class Coordinator implements ReplicatedStateMachine {
             return IntStream.range(0, state.getLayout().getTopology().getGroupCount())
                     .boxed()
                     .toList();
+        }
+
+        @Override
+        public long getCreatedMillis() {
+            return createdMillis;
         }
 
         @Override
@@ -86,6 +92,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
         this.node = node;
         this.log = log;
+        this.createdMillis = node.getMonotonicMillis();
         this.state = new MetadataState(node.topology().get(), snapshot);
     }
 

@@ -161,6 +161,29 @@ final class GroupLeader {
         return verdict;
     }
 
+    /** Returns whether neither log has lost entries. Each member group had prepared every repair that committed. */
+    private boolean checkDirective(ControlMessage.GroupDirective directive) {
+        if (!guard.isVerified(LogIds.METADATA, directive.stamp().term())) {
+            return false;
+        }
+        GroupState state = term.state;
+        ControlMessage.Decision commit = directive.commit();
+        PreparedRepair prepared = state.getPrepared();
+        if (commit == null
+                || commit.epoch() <= state.getEpoch()
+                || (prepared != null && prepared.attempt().equals(commit.attempt()))
+                || state.getLineage().isResuming()
+                || term.node.getGroup()
+                        >= state.getLayout()
+                                .getTopology()
+                                .withChanges(directive.layout().changes())
+                                .getGroupCount()) {
+            return true;
+        }
+        guard.reportLoss("it lacks the committed repair of epoch " + commit.epoch());
+        return false;
+    }
+
     private void onLineageMessage(int logId, LineageMessage message) {
         if (message instanceof LineageMessage.StateReply reply) {
             resumption.onReply(logId, reply);
@@ -174,7 +197,7 @@ final class GroupLeader {
     void onControlMessage(int senderNodeId, ControlMessage message) {
         switch (message) {
             case ControlMessage.GroupDirective directive -> {
-                if (guard.isVerified(LogIds.METADATA, directive.stamp().term()) && participant.onDirective(directive)) {
+                if (checkDirective(directive) && participant.onDirective(directive)) {
                     resumption.onDirective(directive);
                     policy.onDirective(directive.policy());
                     followLayout(directive.layout());

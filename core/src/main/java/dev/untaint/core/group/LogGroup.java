@@ -39,6 +39,7 @@ public final class LogGroup implements ReplicatedStateMachine {
     private final LogNodeContext node;
     private final ReplicatedLog log;
     private final GroupState state;
+    private final long createdMillis;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
     private volatile long lastAppendMillis;
@@ -53,6 +54,11 @@ public final class LogGroup implements ReplicatedStateMachine {
         @Override
         public List<Integer> listWitnessLogIds() {
             return List.of(LogIds.METADATA);
+        }
+
+        @Override
+        public long getCreatedMillis() {
+            return createdMillis;
         }
 
         @Override
@@ -74,6 +80,7 @@ public final class LogGroup implements ReplicatedStateMachine {
     public LogGroup(LogNodeContext node, ReplicatedLog log, GroupSnapshot snapshot, HistoryWriter history) {
         this.node = node;
         this.log = log;
+        this.createdMillis = node.getMonotonicMillis();
         this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
     }
 

@@ -1,6 +1,7 @@
 package dev.untaint.core.loss;
 
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.lineage.HistoryMark;
 import dev.untaint.core.lineage.LogReceipt;
@@ -18,6 +19,9 @@ import java.util.TreeMap;
  * <p>The metadata group and each log group are <b>witnesses</b> of each other: each keeps a receipt of the other's log,
  * and keeps asking whether that log still contains it. A log that does not, stops. It does so by a command, which a
  * deposed leader, whose state is merely old, cannot commit.
+ *
+ * <p>Log group 0 and the metadata group share their disks, and so lose data together. The metadata group therefore
+ * confirms group 0 only after the other groups have confirmed it, and stops group 0 when it stops.
  */
 public final class LossGuard {
     private static final long CHECK_INTERVAL_MILLIS = 200;
@@ -28,14 +32,20 @@ public final class LossGuard {
     /** A new leader waits this long for its witnesses, so that one that is down stops nothing. */
     private static final long CONFIRMATION_TIMEOUT_MILLIS = 2_000;
 
+    /** It also waits until this long after its state machine was loaded, since the witnesses may be starting too. */
+    private static final long START_TIMEOUT_MILLIS = 10_000;
+
     /** A log group's position changes with every write, so the metadata group saves it only this often. */
-    private static final long GROUP_RECEIPT_INTERVAL_MILLIS = 5_000;
+    private static final long GROUP_RECEIPT_INTERVAL_MILLIS = 1_000;
 
     /** The state machine of the log. */
     public interface Machine {
         byte[] encodeCommand(LineageCommand command);
 
         List<Integer> listWitnessLogIds();
+
+        /** Returns the monotonic time at which this instance was created. */
+        long getCreatedMillis();
 
         /** Starts the leader role, which proposes to {@code log} in {@code term}. It has no unapplied proposals. */
         void startLeader(ReplicatedLog log, long term);
@@ -64,7 +74,7 @@ public final class LossGuard {
     private final long term;
     private final Machine machine;
     private final ReconcileLoop loop;
-    private final long startMillis;
+    private final long confirmationDeadlineMillis;
     private final Map<Integer, Witness> witnesses = new TreeMap<>();
     private long nextCheckMillis = Long.MIN_VALUE;
     private long nextSaveMillis = Long.MIN_VALUE;
@@ -79,7 +89,9 @@ public final class LossGuard {
         this.log = log;
         this.term = term;
         this.machine = machine;
-        startMillis = node.getMonotonicMillis();
+        confirmationDeadlineMillis = Math.max(
+                node.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS,
+                machine.getCreatedMillis() + START_TIMEOUT_MILLIS);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
 
@@ -122,11 +134,19 @@ public final class LossGuard {
      * from a witness may be empty because it has lost everything, so it waits without a timeout.
      */
     public boolean isConfirmed() {
-        boolean timedOut = node.getMonotonicMillis() - startMillis >= CONFIRMATION_TIMEOUT_MILLIS;
-        return machine.listWitnessLogIds().stream()
-                .map(this::getWitness)
-                .allMatch(witness -> witness.hasChecked
-                        || (timedOut && !witness.receipt.mark().equals(HistoryMark.EMPTY)));
+        return machine.listWitnessLogIds().stream().allMatch(this::isConfirmedBy);
+    }
+
+    private boolean isConfirmedBy(int logId) {
+        Witness witness = getWitness(logId);
+        return witness.hasChecked
+                || (node.getMonotonicMillis() >= confirmationDeadlineMillis
+                        && !witness.receipt.mark().equals(HistoryMark.EMPTY));
+    }
+
+    private boolean mayConfirm(int logId) {
+        return logId != NodeIds.METADATA_GROUP
+                || machine.listWitnessLogIds().stream().allMatch(other -> other == logId || isConfirmedBy(other));
     }
 
     /** Takes the checks and their confirmations, and ignores other messages. */
@@ -141,19 +161,34 @@ public final class LossGuard {
         witness.lastMessageMillis = node.getMonotonicMillis();
         if (envelope.body() instanceof LineageMessage.CheckMark(HistoryMark mark)) {
             if (state.hasLost(mark)) {
-                reportLoss(LogIds.getName(logId) + " has seen entries that this log lacks");
+                reportLoss(LogIds.getName(logId) + " has seen entries that " + LogIds.getName(state.getLogId())
+                        + " lacks");
+                return;
+            } else if (!mayConfirm(logId)) {
                 return;
             }
             send(logId, new LineageMessage.MarkConfirmed(mark, getLeaderTerm(), state.createReceipt()));
             if (isNewLeader || !witness.hasChecked) {
                 send(logId, new LineageMessage.CheckMark(witness.receipt.mark()));
             }
+            boolean couldConfirm = mayConfirm(NodeIds.METADATA_GROUP);
             witness.hasChecked = true;
+            if (!couldConfirm && mayConfirm(NodeIds.METADATA_GROUP)) {
+                nextCheckMillis = Long.MIN_VALUE;
+                loop.requestRun();
+            }
         } else if (envelope.body() instanceof LineageMessage.MarkConfirmed confirmed
                 && confirmed.mark().equals(witness.receipt.mark())) {
             witness.receipt = confirmed.receipt();
             witness.verifiedTerm = confirmed.term();
             saveReceipts();
+        } else if (envelope.body() instanceof LineageMessage.MetadataStopped(LogReceipt receipt, String evidence)) {
+            long knownOriginMillis = witness.receipt.mark().originMillis();
+            if (!state.getAcceptance().isAfter(receipt.acceptance())
+                    && (knownOriginMillis == 0
+                            || knownOriginMillis == receipt.mark().originMillis())) {
+                reportLoss(evidence);
+            }
         }
     }
 
@@ -170,6 +205,11 @@ public final class LossGuard {
 
     private void reconcile() {
         proposeAcceptance();
+        if (state.isStopped() && state.getLogId() == LogIds.METADATA) {
+            send(
+                    NodeIds.METADATA_GROUP,
+                    new LineageMessage.MetadataStopped(state.createReceipt(), state.getLossEvidence()));
+        }
         if (!isRunning()) {
             return;
         }
@@ -181,7 +221,9 @@ public final class LossGuard {
         }
         if (node.getMonotonicMillis() >= nextCheckMillis) {
             nextCheckMillis = node.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
-            for (int logId : machine.listWitnessLogIds()) {
+            for (int logId : machine.listWitnessLogIds().stream()
+                    .filter(this::mayConfirm)
+                    .toList()) {
                 send(
                         logId,
                         new LineageMessage.CheckMark(getWitness(logId).receipt.mark()));

@@ -36,6 +36,10 @@ public sealed interface LineageMessage {
             @Nullable CommittedRepair repair,
             boolean resuming) implements LineageMessage {}
 
+    /** The metadata group, whose end is {@code receipt}, has stopped. Log group 0 is on the same disks. */
+    @Tag(4)
+    record MetadataStopped(LogReceipt receipt, String evidence) implements LineageMessage {}
+
     /** {@code part} is absent if the sender does not hold the closure. */
     record CommittedRepair(
             StreamMessage.Commit commit, Stamp attempt, long memberCount, CopyPage.@Nullable ClosurePart part) {}
