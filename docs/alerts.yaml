@@ -26,6 +26,15 @@ groups:
         for: 5m
         annotations:
           summary: 'A replica of {{ $labels.log }} is far behind its leader.'
+      - alert: UntaintChildRequestInterrupted
+        expr: untaint_interrupted_children > 0
+        annotations:
+          summary: 'A crash has cut off a child request that {{ $labels.instance }} sent. `untaint children list` names it.'
+      - alert: UntaintChildRequestBlocked
+        expr: untaint_blocked_sends > 0 or untaint_waiting_calls > 0
+        for: 5m
+        annotations:
+          summary: 'Child requests of {{ $labels.instance }} wait for a shard or a deployment. See `untaint children list`.'
       - alert: UntaintChildRequestFailed
         expr: increase(untaint_children_failed_total[5m]) > 0
         annotations:
