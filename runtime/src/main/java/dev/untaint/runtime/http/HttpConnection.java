@@ -41,6 +41,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private final Runnable flushTask = this::flush;
+    private final Runnable advanceTask = this::advance;
     private final BufferBudget.Reservation decoderReservation;
     /** The exchange whose body is arriving; null while a body is discarded. */
     private @Nullable Exchange receiving;
@@ -176,7 +177,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             receiving.rejectAsOverloaded();
         }
         channel.pipeline().remove(RequestDecoder.class);
-        server.getLoop().execute(this::advance);
+        server.getLoop().execute(advanceTask);
     }
 
     /** Drops the requests after {@code last}, or all if it is null, and takes no further one. */
@@ -203,8 +204,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 } else if (first.equals(receiving)) {
                     first.sendContinue();
                     break;
-                } else {
+                } else if (!first.isCall() || server.getTurnLimiter().tryStart(advanceTask)) {
                     first.start();
+                } else {
+                    break;
                 }
             }
         } finally {
@@ -301,8 +304,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
         }
 
+        boolean isCall() {
+            return head.method().equals(HttpMethod.POST);
+        }
+
         void start() {
-            if (head.method().equals(HttpMethod.POST) && server.isAtCallLimit()) {
+            if (isCall() && server.isAtCallLimit()) {
                 reject(ErrorCode.OVERLOADED, server.describeConnectionLimit());
                 return;
             }
@@ -329,7 +336,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                     "the shard holds its limit of " + server.getLimits().maxTotalBodyBytes()
                             + " bytes of request bodies");
             // A new task, because an eviction runs within another connection's read.
-            server.getLoop().execute(HttpConnection.this::advance);
+            server.getLoop().execute(advanceTask);
         }
 
         void reject(ErrorCode code, String message) {

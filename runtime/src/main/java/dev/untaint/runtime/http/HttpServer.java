@@ -37,6 +37,7 @@ public final class HttpServer implements AutoCloseable {
 
     private final BufferBudget requestBudget;
     private final BufferBudget responseBudget;
+    private final TurnLimiter turnLimiter;
     private final Channel listener;
     private final Future<?> ticker;
 
@@ -57,6 +58,7 @@ public final class HttpServer implements AutoCloseable {
         this.handler = handler;
         this.requestBudget = new BufferBudget(limits.maxTotalBodyBytes());
         this.responseBudget = new BufferBudget(limits.maxTotalResponseBytes());
+        this.turnLimiter = new TurnLimiter(loop);
         this.listener = loop.listen(address, this::accept);
         int tickMillis = limits.idleTimeoutMillis() / TICKS_PER_IDLE_TIMEOUT;
         this.ticker = loop.scheduleRepeatedly(
@@ -93,6 +95,10 @@ public final class HttpServer implements AutoCloseable {
 
     BufferBudget getResponseBudget() {
         return responseBudget;
+    }
+
+    TurnLimiter getTurnLimiter() {
+        return turnLimiter;
     }
 
     void markRunning(HttpConnection connection) {

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,6 +33,7 @@ class IngressTest implements IngressBackend {
 
     private final List<CallRequest> requests = new CopyOnWriteArrayList<>();
     private final List<Runnable> deferredResponses = new CopyOnWriteArrayList<>();
+    private final List<Integer> requestCountsAtTimers = new CopyOnWriteArrayList<>();
     private final NodeEventLoop loop = new NodeEventLoop("test");
     private HttpServer server = startServer(new HttpLimits(200, MAX_BODY_BYTES, 1_500, 1 << 20, 8, 60_000));
     private volatile boolean ready;
@@ -50,6 +52,12 @@ class IngressTest implements IngressBackend {
     @Override
     public void submit(CallRequest request, Consumer<CallResponse> respond) {
         requests.add(request);
+        if (request.handler().equals("expensive")) {
+            var _ = loop.schedule(1, () -> requestCountsAtTimers.add(requests.size()));
+            await().pollDelay(Duration.ofNanos(TurnLimiter.MAX_TURN_NANOS))
+                    .dontCatchUncaughtExceptions()
+                    .until(() -> true);
+        }
         ErrorCode error = request.handler().equals("fail") ? ErrorCode.HANDLER_FAILED : null;
         byte[] output = request.handler().equals("large") ? new byte[LARGE_OUTPUT_BYTES] : request.body();
         Runnable response = () -> respond.accept(new CallResponse(error, output, 0x2a, 3, error == null));
@@ -194,6 +202,17 @@ class IngressTest implements IngressBackend {
 
             assertThat(readResponse(socket)).endsWith("1");
             assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(2 * LARGE_OUTPUT_BYTES);
+        }
+    }
+
+    @Test
+    void runsTimersBetweenExpensiveCalls() throws IOException {
+        server.close();
+        server = startServer(HttpLimits.create(100, MAX_BODY_BYTES));
+        try (Socket socket = connect()) {
+            write(socket, formatPost("/v1/s/k/expensive", "", "1").repeat(3));
+
+            await().untilAsserted(() -> assertThat(requestCountsAtTimers).containsExactly(1, 2, 3));
         }
     }
 
