@@ -1,4 +1,4 @@
-# Example alerting rules for Prometheus. Scrape /metrics on every node's HTTP port.
+# Example alerting rules for Prometheus. Scrape /metrics on every node's HTTP port, in a job named untaint.
 groups:
   - name: untaint
     rules:
@@ -44,3 +44,18 @@ groups:
         for: 1m
         annotations:
           summary: '{{ $labels.instance }} does not serve. Its /health/ready says why.'
+      - alert: UntaintNodeDown
+        # The second term covers any job name, and a target that service discovery has dropped.
+        expr: up{job="untaint"} == 0 or on (instance) (max_over_time(untaint_ready[1h]) unless untaint_ready)
+        for: 1m
+        annotations:
+          summary: '{{ $labels.instance }} does not respond.'
+      - alert: UntaintEffectsHeld
+        expr: untaint_held_effects > 0
+        for: 5m
+        annotations:
+          summary: 'A containment holds effects on {{ $labels.instance }}. Repair the attack, or lift the containment.'
+      - alert: UntaintCertificateExpiring
+        expr: untaint_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        annotations:
+          summary: 'The certificate of {{ $labels.instance }} expires within 21 days. `untaint tls create` renews it.'

@@ -43,6 +43,8 @@ class MetricsTest {
                 .matcher(Files.readString(Path.of("../docs/alerts.yaml")))
                 .results()
                 .map(MatchResult::group)
+                // It needs TLS, so CertificateRenewalTest checks it.
+                .filter(name -> !name.equals("untaint_certificate_expiry_timestamp_seconds"))
                 .toList();
         assertThat(alertMetrics)
                 .isNotEmpty()
