@@ -34,7 +34,7 @@ public record Limits(
     static final long MAX_SLEEP_MILLIS = 600_000;
     static final long MAX_DELAY_MILLIS = 3_650 * 86_400_000L;
 
-    /** Creates limits with the default {@code maxStepBytes} and {@code maxScanBytes}. */
+    /** Creates limits with the default sizes of a step and of a scan. */
     public Limits(
             int maxKeyBytes,
             int maxValueBytes,
