@@ -38,7 +38,9 @@ class UntaintBridge implements AutoCloseable {
         shard = EmbeddedShard.start(Path.of(clusterFile), nodeName, new SingleService("shop", service));
     }
 
-    /** Returns a client for {@code callOverHttp}. A gateway's 502 or 503 is an outage, which a child request waits out. */
+    /**
+     * Returns a client for {@code callOverHttp}. A gateway's 502 or 503 is an outage, which a child request waits out.
+     */
     static RestClient createClient(String baseUrl) {
         return RestClient.builder()
                 .baseUrl(baseUrl)

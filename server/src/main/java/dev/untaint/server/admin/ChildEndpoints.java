@@ -26,7 +26,9 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Lists the child requests that wait or were interrupted, and dismisses the latter. Their senders' shards keep both. */
+/**
+ * Lists the child requests that wait or were interrupted, and dismisses the latter. Their senders' shards keep both.
+ */
 final class ChildEndpoints {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_CONCURRENT_SHARDS = 64;
