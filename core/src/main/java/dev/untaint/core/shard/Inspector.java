@@ -67,7 +67,10 @@ final class Inspector {
 
     private void awaitFlush(long position, long deadlineMillis, boolean answersAtDeadline, Runnable action) {
         boolean expired = context.getMonotonicMillis() >= deadlineMillis;
-        if (session.storeWriter.getAppliedPosition() >= position || (expired && answersAtDeadline)) {
+        // The applied position is 0 from a recovery until the next write.
+        boolean stored = session.storeWriter.getAppliedPosition() >= position
+                || (session.stream.isDurable(position) && session.storeWriter.getBacklogBytes() == 0);
+        if (stored || (expired && answersAtDeadline)) {
             session.stream.runWhenDurable(position, action);
         } else if (expired) {
             activeCount--;

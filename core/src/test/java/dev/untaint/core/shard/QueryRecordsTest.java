@@ -129,6 +129,9 @@ class QueryRecordsTest extends ShardFixture {
         store.full = false;
         assertThat(isAnswered(new InspectionMessage.Inspect(3, false, keys, List.of())))
                 .isTrue();
+        crashAndRestart();
+        assertThat(isAnswered(new InspectionMessage.Inspect(4, true, keys, List.of())))
+                .isTrue();
     }
 
     private boolean isAnswered(InspectionMessage.Inspect question) {
