@@ -44,7 +44,7 @@ final class MetadataResumption {
             if (commit != null && commit.epoch() == request.epoch()) {
                 found = new CommittedRepair(
                         new StreamMessage.Commit(
-                                commit.epoch(), repair.id(), repair.selector().toMillis()),
+                                commit.epoch(), repair.id(), repair.selector().getEndMillis()),
                         commit.attempt(),
                         commit.counts().taintedRequests(),
                         null);

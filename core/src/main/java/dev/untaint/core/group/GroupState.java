@@ -154,7 +154,7 @@ final class GroupState {
             Closure closure = prepared.closure();
             committed.add(prepared);
             commits.add(new StreamMessage.Commit(
-                    closure.epoch(), closure.repairId(), closure.selector().toMillis()));
+                    closure.epoch(), closure.repairId(), closure.selector().getEndMillis()));
             selectSavedRun(Stamp.ZERO);
         }
         prepared = null;

@@ -189,6 +189,11 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getStoredHistory();
     }
 
+    /** Returns the time from which no record has expired, or 0 if none has. */
+    public long getExpiredBeforeMillis() {
+        return state.getExpiredBeforeMillis();
+    }
+
     /** Returns each retained closure once, in epoch order. */
     public List<Closure> getSavedClosures() {
         return state.getSavedClosures();

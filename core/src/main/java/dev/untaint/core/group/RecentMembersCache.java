@@ -37,7 +37,7 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
 
     /** Returns the longest window that starts at {@code minMillis} or later and has at most {@code maxCount} ids. */
     static RecentMembers selectMembers(Closure closure, long minMillis, int maxCount) {
-        long fromMillis = Math.max(minMillis, closure.selector().toMillis() + 1);
+        long fromMillis = Math.max(minMillis, closure.selector().getEndMillis() + 1);
         LongArrayList ids = new LongArrayList();
         for (MemberBatch batch : closure.batches()) {
             for (int index = batch.size() - 1;

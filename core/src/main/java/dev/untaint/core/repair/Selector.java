@@ -8,11 +8,12 @@ import dev.untaint.core.record.TraceId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the marked commands: those that satisfy every component that is present. A resubmitted request also
- * matches by the id and time of a request that it replaces.
+ * Selects the marked commands: those that satisfy every component that is present, and those of {@code include}.
+ * A resubmitted request also matches by the id and time of a request that it replaces.
  *
  * @param fromMillis inclusive; 0 if the administrator gave none
  * @param toMillis inclusive
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param traceIds sorted
  * @param excludedIds sorted; the requests that the administrator excluded as honest. {@code requestIds} lacks
  *     them, and what replaces one does not match. Once the repair commits, no containment marks them.
+ * @param defaultFromMillis the start of the retained history, if the selector starts there because the administrator
+ *     gave no start; else 0. Included traces have no other start.
  */
 public record Selector(
         @Nullable String principal,
@@ -27,7 +30,18 @@ public record Selector(
         long toMillis,
         long @Nullable [] requestIds,
         @Nullable List<TraceId> traceIds,
-        @Since(4) long @Nullable [] excludedIds) {
+        @Since(4) long @Nullable [] excludedIds,
+        @Since(4) @Nullable Inclusion include,
+        @Since(4) long defaultFromMillis) {
+    public Selector(
+            @Nullable String principal,
+            long fromMillis,
+            long toMillis,
+            long @Nullable [] requestIds,
+            @Nullable List<TraceId> traceIds,
+            long @Nullable [] excludedIds) {
+        this(principal, fromMillis, toMillis, requestIds, traceIds, excludedIds, null, 0);
+    }
 
     public Selector(
             @Nullable String principal,
@@ -38,7 +52,55 @@ public record Selector(
         this(principal, fromMillis, toMillis, requestIds, traceIds, null);
     }
 
+    public Selector withInclusion(@Nullable Inclusion other) {
+        return new Selector(
+                principal, fromMillis, toMillis, requestIds, traceIds, excludedIds, other, defaultFromMillis);
+    }
+
     public boolean matches(RequestInfo request) {
+        return matchesTerms(request) || includes(request);
+    }
+
+    public boolean includes(RequestInfo request) {
+        return include != null && include.matches(request, defaultFromMillis);
+    }
+
+    /** Returns whether nothing but its own id selects {@code request}, which must match. */
+    public boolean matchesOnlyByOwnId(RequestInfo request) {
+        return (include == null || !include.matchesIndirectly(request, defaultFromMillis))
+                && (!matchesTerms(request)
+                        || (requestIds != null
+                                && request.listReplacedIds().stream().noneMatch(this::matchesId)));
+    }
+
+    /** Returns the time after which no command is marked. */
+    public long getEndMillis() {
+        return include == null ? toMillis : Math.max(toMillis, include.toMillis());
+    }
+
+    /** Returns the start of the search by principal or trace id, or {@link Long#MAX_VALUE} if there is none. */
+    public long getSearchStartMillis() {
+        return Math.min(
+                requestIds == null ? fromMillis : Long.MAX_VALUE,
+                include == null || include.traceIds().isEmpty() ? Long.MAX_VALUE : defaultFromMillis);
+    }
+
+    /** Returns the sorted request ids that are named, and that lie in their time range. */
+    public long[] listNamedIds() {
+        return LongStream.concat(
+                        requestIds == null
+                                ? LongStream.empty()
+                                : Arrays.stream(requestIds).filter(this::matchesId),
+                        include == null
+                                ? LongStream.empty()
+                                : Arrays.stream(include.requestIds()).filter(include::namesId))
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
+    /** Evaluates all components but {@code include}. */
+    public boolean matchesTerms(RequestInfo request) {
         if ((principal != null && !principal.equals(request.principal()))
                 || (traceIds != null && Collections.binarySearch(traceIds, request.traceId()) < 0)) {
             return false;

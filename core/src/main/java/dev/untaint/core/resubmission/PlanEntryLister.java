@@ -116,8 +116,7 @@ public final class PlanEntryLister {
     private boolean isSelectedForRetry(Closure closure, RequestInfo request) {
         return order.retryFailed()
                 && closure.epoch() == order.epoch()
-                && closure.selector().requestIds() != null
-                && request.listReplacedIds().stream().noneMatch(closure.selector()::matchesId);
+                && closure.selector().matchesOnlyByOwnId(request);
     }
 
     /** A client that got no success may have sent its request again. */

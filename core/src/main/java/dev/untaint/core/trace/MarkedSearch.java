@@ -6,13 +6,17 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Finds the requests that match the selector, through the index of its most selective component. A child request that
@@ -24,12 +28,16 @@ import java.util.List;
 final class MarkedSearch {
     private static final int MAX_PAGE_RECORDS = 4_096;
 
+    private record Lookup(Index index, long fromMillis) {}
+
     private final TraceContext context;
     private final HistoryReader reader;
-    private final Index index;
 
-    /** The selector's terms for {@link #index}, followed by {@link #undonePrincipalTerms}. */
-    private final LongArrayList terms;
+    /** The terms of the selector and of its inclusion, followed by {@link #undonePrincipalTerms}. */
+    private final LongArrayList terms = new LongArrayList();
+
+    /** For each element of {@link #terms}. */
+    private final List<Lookup> lookups = new ArrayList<>();
 
     private final LongOpenHashSet undonePrincipalTerms = new LongOpenHashSet();
 
@@ -38,6 +46,7 @@ final class MarkedSearch {
 
     private final Candidates marked = new Candidates();
     private final LongArrayList offsets = new LongArrayList();
+    private boolean searchesByRequest;
     private int termIndex;
     private long nextOffset;
 
@@ -46,18 +55,24 @@ final class MarkedSearch {
         this.reader = context.history.createReader();
         Selector selector = context.job.selector();
         List<String> names = context.job.listPrincipals();
-        principals = names.stream()
-                .map(name -> name.getBytes(StandardCharsets.UTF_8))
-                .toArray(byte[][]::new);
+        Inclusion include = selector.include();
+        principals = include != null
+                ? new byte[0][]
+                : names.stream()
+                        .map(name -> name.getBytes(StandardCharsets.UTF_8))
+                        .toArray(byte[][]::new);
         if (selector.requestIds() != null) {
-            index = Index.REQUEST;
-            terms = LongArrayList.toList(Arrays.stream(selector.requestIds()).map(Terms::ofRequest));
+            addRequestTerms(selector.requestIds(), selector.fromMillis());
         } else if (selector.traceIds() != null) {
-            index = Index.TRACE;
-            terms = LongArrayList.toList(selector.traceIds().stream().mapToLong(Terms::ofTrace));
+            addTraceTerms(selector.traceIds(), selector.fromMillis());
         } else {
-            index = Index.PRINCIPAL;
-            terms = LongArrayList.toList(names.stream().mapToLong(Terms::ofPrincipal));
+            addTerms(
+                    new Lookup(Index.PRINCIPAL, selector.fromMillis()),
+                    names.stream().mapToLong(Terms::ofPrincipal));
+        }
+        if (include != null) {
+            addRequestTerms(include.requestIds(), 0);
+            addTraceTerms(include.traceIds(), selector.defaultFromMillis());
         }
         termIndex = context.job.frozen() ? terms.size() : 0;
     }
@@ -68,15 +83,19 @@ final class MarkedSearch {
 
     /** Searches the next page of the history before the end offset. Returns the work done. */
     long searchPage() {
-        long firstOffset =
-                context.history.findFirstOffset(context.job.selector().fromMillis());
+        long firstMillis = Long.MIN_VALUE;
+        long firstOffset = 0;
         long work = 0;
         while (!isComplete() && work < MAX_PAGE_RECORDS) {
+            Lookup lookup = lookups.get(termIndex);
+            if (lookup.fromMillis != firstMillis) {
+                firstMillis = lookup.fromMillis;
+                firstOffset = context.history.findFirstOffset(firstMillis);
+            }
             long fromOffset = Math.max(firstOffset, nextOffset);
             offsets.clear();
-            Index searchedIndex = termIndex < terms.size() - undonePrincipalTerms.size() ? index : Index.PRINCIPAL;
             reader.findOffsets(
-                    searchedIndex,
+                    lookup.index,
                     terms.getLong(termIndex),
                     false,
                     fromOffset,
@@ -134,10 +153,30 @@ final class MarkedSearch {
         if (removalEpoch == FoldState.SURVIVES) {
             marked.add(requestId, MemberBatch.MARKED);
         } else if (removalEpoch != FoldState.CURRENT_EPOCH
-                && index == Index.REQUEST
+                && searchesByRequest
                 && !isComplete()
                 && undonePrincipalTerms.add(Terms.ofPrincipal(principal))) {
-            terms.add(Terms.ofPrincipal(principal));
+            Selector selector = context.job.selector();
+            addTerms(
+                    new Lookup(Index.PRINCIPAL, selector.include() == null ? selector.fromMillis() : 0),
+                    LongStream.of(Terms.ofPrincipal(principal)));
         }
+    }
+
+    private void addRequestTerms(long[] requestIds, long fromMillis) {
+        searchesByRequest |= requestIds.length > 0;
+        addTerms(
+                new Lookup(Index.REQUEST, fromMillis), Arrays.stream(requestIds).map(Terms::ofRequest));
+    }
+
+    private void addTraceTerms(List<TraceId> traceIds, long fromMillis) {
+        addTerms(new Lookup(Index.TRACE, fromMillis), traceIds.stream().mapToLong(Terms::ofTrace));
+    }
+
+    private void addTerms(Lookup lookup, LongStream addedTerms) {
+        addedTerms.forEachOrdered(term -> {
+            terms.add(term);
+            lookups.add(lookup);
+        });
     }
 }

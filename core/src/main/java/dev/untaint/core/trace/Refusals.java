@@ -2,7 +2,6 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Selector;
 import java.time.Instant;
 import java.util.Arrays;
 
@@ -13,10 +12,7 @@ final class Refusals {
     private Refusals() {}
 
     static String checkSelector(TraceJob job) {
-        Selector selector = job.selector();
-        if (selector.requestIds() != null
-                || selector.fromMillis() >= job.coveredFromMillis()
-                || job.coveredFromMillis() == 0) {
+        if (job.selector().getSearchStartMillis() >= job.coveredFromMillis() || job.coveredFromMillis() == 0) {
             return "";
         }
         return "the selector reaches back past retention" + describeCoverage(job)
@@ -29,8 +25,7 @@ final class Refusals {
         if (requestId == Ids.NONE) {
             return "";
         }
-        long[] namedIds = job.selector().requestIds();
-        boolean isNamed = namedIds != null && Arrays.binarySearch(namedIds, requestId) >= 0;
+        boolean isNamed = Arrays.binarySearch(job.selector().listNamedIds(), requestId) >= 0;
         return (isNamed ? "the selector names request " : "the closure has request ") + Ids.formatRequestId(requestId)
                 + ", which is past retention" + describeCoverage(job);
     }

@@ -8,9 +8,7 @@ import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Finds the members that may have expired steps in this group's history. Only the tracer's thread changes it.
@@ -38,13 +36,11 @@ final class RetentionCheck {
     RetentionCheck(TraceJob job) {
         coveredFromMillis = job.coveredFromMillis();
         Selector selector = job.selector();
-        long[] namedIds = Arrays.stream(Objects.requireNonNullElse(selector.requestIds(), new long[0]))
-                .filter(id ->
-                        Ids.getTimeMillis(id) >= selector.fromMillis() && Ids.getTimeMillis(id) <= selector.toMillis())
-                .toArray();
+        long[] namedIds = selector.listNamedIds();
         // A request that has expired entirely never becomes a member.
         addRequests(namedIds);
-        long firstMarkedMillis = namedIds.length == 0 ? selector.fromMillis() : Ids.getTimeMillis(namedIds[0]);
+        long firstMarkedMillis =
+                Math.max(selector.fromMillis(), namedIds.length == 0 ? 0 : Ids.getTimeMillis(namedIds[0]));
         sharedBeforeMillis = Math.max(firstMarkedMillis, Math.max(job.retainedFromMillis(), coveredFromMillis));
     }
 

@@ -7,6 +7,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.oracle.Oracle;
@@ -17,7 +18,9 @@ import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -87,7 +90,7 @@ final class OracleAdapter {
                 marked);
     }
 
-    /** The oracle knows no resubmission, so a selector that matches through an original becomes a set of ids. */
+    /** The oracle knows no resubmission and no inclusion, so a selector that uses either becomes a set of ids. */
     private static dev.untaint.oracle.Selector convertSelector(Closure closure, RequestLineage lineage) {
         Selector selector = closure.selector();
         var converted = dev.untaint.oracle.Selector.of(
@@ -97,10 +100,17 @@ final class OracleAdapter {
                 selector.requestIds(),
                 selector.traceIds());
         Set<Long> markedIds = new HashSet<>();
+        List<dev.untaint.oracle.Selector> alternatives = new ArrayList<>(List.of(converted));
+        if (selector.include() instanceof Inclusion(long[] requestIds, var traceIds, long toMillis)) {
+            alternatives.add(dev.untaint.oracle.Selector.of(null, 0, toMillis, requestIds, null));
+            alternatives.add(
+                    dev.untaint.oracle.Selector.of(null, selector.defaultFromMillis(), toMillis, null, traceIds));
+        }
         boolean matchesOriginal = false;
         for (RequestInfo request : lineage.getRequests()) {
-            Predicate<Long> matches = id ->
-                    converted.matches(id, request.principal(), request.traceId().toString());
+            Predicate<Long> matches = id -> alternatives.stream()
+                    .anyMatch(alternative -> alternative.matches(
+                            id, request.principal(), request.traceId().toString()));
             boolean replacesMatch =
                     lineage.listReplacedIds(request, closure.epoch()).stream().anyMatch(matches);
             if (replacesMatch || matches.test(request.id())) {
@@ -108,7 +118,9 @@ final class OracleAdapter {
             }
             matchesOriginal |= replacesMatch;
         }
-        return matchesOriginal ? dev.untaint.oracle.Selector.ofRequestIds(markedIds) : converted;
+        return matchesOriginal || selector.include() != null
+                ? dev.untaint.oracle.Selector.ofRequestIds(markedIds)
+                : converted;
     }
 
     private static dev.untaint.oracle.Value convertValue(Value value) {

@@ -2,6 +2,7 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ShardNode;
@@ -108,7 +109,7 @@ public final class RandomWorkload {
 
     private void createRepair(boolean isOptional) {
         boolean isApplied = !isOptional || events.drawBoolean(0.5);
-        administrator.createRepair(drawSelector(), isApplied, repairId -> {
+        administrator.createRepair(drawInclusion(drawSelector()), isApplied, repairId -> {
             if (events.drawBoolean(0.5)) {
                 responder.resubmitWhenDone(repairId, events.drawElement(List.of(20, 500)));
             }
@@ -123,6 +124,20 @@ public final class RandomWorkload {
 
     private void submitLater(MetadataCommand command) {
         administrator.submitAfter(events.drawMicros(1, 3_000), command);
+    }
+
+    /** Adds the id of one command and the trace of another to some selectors. */
+    private LongFunction<Selector> drawInclusion(LongFunction<Selector> createSelector) {
+        List<ClientRequest> commands = clients.getRequests().stream()
+                .filter(request -> !request.getProgram().isQuery() && request.isAcknowledged())
+                .toList();
+        if (commands.isEmpty() || !events.drawBoolean(0.2)) {
+            return createSelector;
+        }
+        long[] ids = {events.drawElement(commands).getResponse().requestId()};
+        List<TraceId> traceIds =
+                events.drawBoolean(0.5) ? List.of(events.drawElement(commands).getTraceId()) : List.of();
+        return nowMillis -> createSelector.apply(nowMillis).withInclusion(new Inclusion(ids, traceIds, nowMillis));
     }
 
     private LongFunction<Selector> drawSelector() {
