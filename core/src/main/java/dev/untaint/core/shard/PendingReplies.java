@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command that has been sent and gets no answer has an unknown outcome. So once a shard has failed to answer, a
  * command for it is sent only after it has answered a probe, and otherwise fails with the certainty that it has not
- * run./
+ * run.
+ */
 final class PendingReplies {
     /** What waits for one answer. */
     abstract static class Entry {
