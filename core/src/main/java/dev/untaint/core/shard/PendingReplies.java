@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The calls and forwarded requests that other shards have yet to answer. Each fails on a disconnect or on silence.
  *
  * <p>A command that has been sent and gets no answer has an unknown outcome. So once a shard has failed to answer, a
- * command for it is sent only after it has answered a probe, and otherwise fails with the certainty that it has not
- * run.
+ * command for it is sent only after it has answered a probe, and otherwise fails without having run.
  */
 final class PendingReplies {
     /** What waits for one answer. */
