@@ -92,7 +92,7 @@ public record StreamState(
                 summary);
     }
 
-    /** Returns the closed stream of a log that has lost appends up to {@code timeMillis}, as if its owner had crashed. */
+    /** Closes the stream as after a crash of its owner, since appends up to {@code timeMillis} may be lost. */
     StreamState withLoss(long timeMillis) {
         long limitMillis = Math.max(idLimitMillis, timeMillis);
         return new StreamState(

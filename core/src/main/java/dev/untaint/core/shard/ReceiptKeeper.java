@@ -65,9 +65,9 @@ final class ReceiptKeeper {
     boolean startBranch(StreamMessage.StreamOpened opened) {
         Lineage lineage = opened.lineage();
         // Without a receipt a store proves nothing, so it is trusted only if no earlier owner can have written one.
+        boolean isFirstOwner = lineage.getPreviousBranch().equals(Branch.INITIAL);
         boolean isValid = mark != null
-                && (mark.branch().equals(Branch.INITIAL)
-                                && !lineage.getPreviousBranch().equals(Branch.INITIAL)
+                && ((mark.branch().equals(Branch.INITIAL) && !isFirstOwner)
                         ? position == 0
                         : lineage.contains(mark.withPosition(position), opened.endPosition()));
         if (!isValid || storeObsolete) {
