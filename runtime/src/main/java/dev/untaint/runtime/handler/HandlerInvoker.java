@@ -69,7 +69,10 @@ final class HandlerInvoker {
         }
     }
 
-    /** A service has encoded the input of a child request's call, so another version may parse it. A client has encoded that of a resubmitted root. */
+    /**
+     * A service has encoded the input of a child request's call, so another version may parse it. A client has encoded
+     * that of a resubmitted root.
+     */
     private static boolean canAwaitDeployment(RequestInfo request, String callPath) {
         return request.parentId() != Ids.NONE && !(request.isResubmitted() && callPath.isEmpty());
     }

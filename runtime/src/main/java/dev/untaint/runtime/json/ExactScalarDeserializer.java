@@ -16,8 +16,8 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 
 /**
- * Reads a number, a boolean, a time or an enum of a client's input. Only {@link JsonFormat} permits a number as a string, or an
- * enum as its index. Immutable.
+ * Reads a number, a boolean, a time or an enum of a client's input. Only {@link JsonFormat} permits a number as a
+ * string, or an enum as its index. Immutable.
  */
 final class ExactScalarDeserializer extends DelegatingDeserializer {
     /** These may be a number of seconds, which Jackson truncates to a long and nanoseconds. */

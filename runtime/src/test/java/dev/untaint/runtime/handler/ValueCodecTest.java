@@ -71,7 +71,8 @@ class ValueCodecTest {
                             ValueType.STRING, ValueCodec.encodeVerified(ValueType.json(Tables.class), tables), "f"))
                     .isEqualTo("""
                             {"tags":["a","b,\\"","c"],"items":[{"sizes":[-1,9,10]},{"sizes":[]}],\
-                            "byName":{"x":"x","y":"y","z":"z"},"byText":{"x":"x","y":"y"},"typed":["set",["x","y"]]}""");
+                            "byName":{"x":"x","y":"y","z":"z"},"byText":{"x":"x","y":"y"},\
+                            "typed":["set",["x","y"]]}""");
         }
     }
 
