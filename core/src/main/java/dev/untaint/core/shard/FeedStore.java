@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The disk space for feeds that exceed their memory budget. Nothing in it outlives the process, and it is wiped whenever
+ * The disk space for feeds beyond their memory budget. Nothing in it outlives the process, and it is wiped whenever
  * no feed uses it. Its writes run in the background, one at a time, also across sessions. Owner thread only.
  */
 final class FeedStore {

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The compensations of a feed that is on disk, in the order of the shard's store. After the activation each key is taken
+ * The compensations of a feed on disk, in the order of the shard's store. After the activation each key is taken
  * once: by the sweep, in that order, or earlier for a call. The owner thread reads a page at a time.
  */
 final class SpilledCompensations {

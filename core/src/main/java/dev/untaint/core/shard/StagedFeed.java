@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * What a repair has staged on this shard: compensations and members' effects. After a crash the group sends a new feed.
  * The activation takes it over as it is, and the sweep empties it.
  *
- * <p>A chunk counts as staged only when its operations are evaluated and, beyond the memory budget, the feed is on disk.
+ * <p>A chunk is staged only when its operations are evaluated and, beyond the memory budget, the feed is on disk.
  * So whatever would keep the shard from applying the feed is known before the commit. Both run in the background, for
  * one chunk at a time, during which the owner thread changes nothing.
  */
