@@ -50,6 +50,7 @@ public final class Simulation {
     private final Clients clients;
     private final Administrator administrator;
     private final Responder responder;
+    private boolean isResubmittable = true;
 
     public Simulation(EventQueue events, ClusterOptions options) {
         this.events = events;
@@ -57,11 +58,17 @@ public final class Simulation {
         cluster = new Cluster(
                 events,
                 options,
-                process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations)));
+                process -> new ProgramService(
+                        calls, sink, process, EnumSet.copyOf(deployedOperations), () -> isResubmittable));
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);
+    }
+
+    /** Removes the declaration that lets requests of the command handler be resubmitted. */
+    public void disableResubmission() {
+        isResubmittable = false;
     }
 
     public Cluster getCluster() {

@@ -57,8 +57,15 @@ class CommitCountTest {
     @ParameterizedTest
     @MethodSource("createShapes")
     void trackingAddsOneCommitHoweverManyStepsRead(Shape shape) {
-        assertThat(List.of(countCommits(shape.root, false), countCommits(shape.root, true)))
+        assertThat(List.of(countCommits(shape.root, false, false), countCommits(shape.root, true, false)))
                 .containsExactly(shape.untrackedCount, shape.trackedCount);
+    }
+
+    /** Each root ends with a step without ops. None of Tamberlo's gateway commands is resubmittable. */
+    @ParameterizedTest
+    @MethodSource("createShapes")
+    void aResubmittableCommandAlsoWaitsForItsOutcome(Shape shape) {
+        assertThat(countCommits(shape.root, true, true)).isEqualTo(shape.trackedCount + 1);
     }
 
     /** The gateway reads the user's account, and calls {@code callee}. */
@@ -86,13 +93,16 @@ class CommitCountTest {
     }
 
     /** Delivers the log's acknowledgements in rounds, and returns the number of rounds before the response. */
-    private static int countCommits(Program root, boolean trackingEnabled) {
+    private static int countCommits(Program root, boolean trackingEnabled, boolean resubmittable) {
         ShardOptions defaults = ShardOptions.DEFAULTS;
         var options =
                 new ShardOptions(defaults.limits(), trackingEnabled, defaults.cacheBytes(), defaults.timeoutMillis());
         var scenario =
                 new Scenario(new ClusterOptions(2, SERVICE_COUNT, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, options));
         IntStream.range(0, SERVICE_COUNT).forEach(service -> scenario.waitUntilServing(getKey(service)));
+        if (!resubmittable) {
+            scenario.getSimulation().disableResubmission();
+        }
         ClientRequest request = scenario.getSimulation().submit(USER, root);
         for (int commitCount = 0; ; commitCount++) {
             var hold = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.AppendAck);

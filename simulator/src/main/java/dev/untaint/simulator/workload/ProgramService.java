@@ -9,25 +9,28 @@ import dev.untaint.core.shard.ServiceCode;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
 public record ProgramService(
-        CallRegistry registry, EffectSink sink, SimulatedProcess process, Set<ServiceOperation> operations)
+        CallRegistry registry,
+        EffectSink sink,
+        SimulatedProcess process,
+        Set<ServiceOperation> operations,
+        BooleanSupplier isResubmittable)
         implements ServiceCode {
-    private static final ServiceTraits TRAITS = new ServiceTraits(
-            List.of(Program.COMMAND_HANDLER),
-            List.of(Program.QUERY_HANDLER),
-            List.of(ServiceOperation.KEEP_MAXIMUM.name()));
-
     @Override
     public HandlerInfo findHandler(String name) {
-        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, true);
+        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, isResubmittable.getAsBoolean());
     }
 
     @Override
     public ServiceTraits getTraits() {
-        return TRAITS;
+        return new ServiceTraits(
+                isResubmittable.getAsBoolean() ? List.of(Program.COMMAND_HANDLER) : List.of(),
+                List.of(Program.QUERY_HANDLER),
+                List.of(ServiceOperation.KEEP_MAXIMUM.name()));
     }
 
     @Override
