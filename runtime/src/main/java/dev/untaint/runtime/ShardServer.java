@@ -37,7 +37,7 @@ public final class ShardServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardServer.class);
     private static final int BACKGROUND_THREADS = 2;
     private static final int FEED_HEAP_DIVISOR = 4;
-    private static final long DRAIN_TIMEOUT_SECONDS = TimeUnit.MILLISECONDS.toSeconds(Shard.MAX_DRAIN_MILLIS) + 20;
+    private static final long DRAIN_TIMEOUT_SECONDS = Shard.MAX_DRAIN_MILLIS / 1_000 + 20;
 
     private final NodeHost host;
     private final ShardAdapter adapter;
