@@ -45,6 +45,7 @@ final class RatisSession implements Closeable {
     private final StateMachineDriver driver;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final ElectionStallDetector elections = new ElectionStallDetector();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     /** Held from the arrival of an append request until its entries are fsynced, even if its connection is gone. */
     private final Semaphore appendPermit = new Semaphore(1);
@@ -72,7 +73,7 @@ final class RatisSession implements Closeable {
                     .setStateMachine(driver)
                     .setProperties(RatisSettings.createProperties(
                             options, context.logFiles().getStorageDirectory()))
-                    .setParameters(new RatisTransport(context, this::recordFailure).toParameters())
+                    .setParameters(new RatisTransport(context, elections, this::recordFailure).toParameters())
                     .build();
             division = server.getDivision(group.getGroupId());
         } catch (IOException | RuntimeException e) {
@@ -168,6 +169,7 @@ final class RatisSession implements Closeable {
         if (!getInfo().isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the Ratis server has stopped after an error");
         }
+        elections.checkProgress(getInfo().isCandidate());
     }
 
     void handleRequestVote(PeerConnection connection) throws IOException {

@@ -39,6 +39,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final ReplicaOptions options;
     private final PeerNetwork network;
     private final RejoinGuard guard;
+    private final ElectionStallDetector elections;
     private final LineageGuard lineage;
     private final Consumer<Throwable> failureListener;
 
@@ -55,7 +56,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(ReplicaContext context, Consumer<Throwable> failureListener) {
+    RatisTransport(ReplicaContext context, ElectionStallDetector elections, Consumer<Throwable> failureListener) {
+        this.elections = elections;
         options = context.options();
         network = context.network();
         guard = context.guard();
@@ -94,6 +96,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        elections.recordVoteRequest();
         guard.checkCandidate(request);
         return callPeer(
                 request.getServerRequest(),

@@ -117,6 +117,24 @@ class FaultyDisksTest {
     }
 
     @Test
+    void candidatesThatFailToStoreTheirVotesStillElectALeader() throws IOException {
+        try (TestGroup group = new TestGroup(directory, TestGroup.SMALL_THRESHOLD_BYTES)) {
+            group.assertConverges();
+            for (FaultyDisk disk : disks) {
+                disk.scheduleFault(
+                        Fault.ERROR,
+                        0,
+                        (operation, name) -> operation == FileOperation.SYNC && name.equals("raft-meta.tmp"));
+            }
+            TestReplica leader = group.awaitLeader();
+            leader.setIsolated(true);
+            group.commitCommands(1);
+            leader.setIsolated(false);
+            group.assertConverges();
+        }
+    }
+
+    @Test
     void failureToOpenACheckpointIsRetried() throws IOException {
         try (TestGroup group = startGroupWithCheckpoints()) {
             TestReplica replica = group.getReplicas().getFirst();
