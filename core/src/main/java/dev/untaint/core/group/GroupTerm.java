@@ -56,7 +56,7 @@ final class GroupTerm {
         return new Stamp(number, ++stampCount);
     }
 
-    /** Reads the history on another thread. The callbacks run only if the term still lasts, which a disk failure ends. */
+    /** Reads the history on another thread. No callback runs after the term has ended, or the disk has failed. */
     <T> void submitRead(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
         node.environment()
                 .background()
