@@ -1,10 +1,12 @@
 package dev.untaint.simulator;
 
+import dev.untaint.core.shard.Limits;
 import dev.untaint.core.shard.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.fault.FaultInjector;
+import dev.untaint.simulator.fault.LogRollback;
 import dev.untaint.simulator.fault.MilestoneDetector;
 import dev.untaint.simulator.invariant.Violation;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -28,6 +30,10 @@ public final class RandomRun {
     private static final double MAX_CLOCK_DRIFT = 0.05;
     private static final int MAX_MILESTONE_BURSTS = 40;
     private static final long MAX_FAULTY_MILLIS = 40_000;
+    private static final double LOG_ROLLBACK_PROBABILITY = 0.1;
+
+    /** A step can write one of the workload's large values, but not replace one with another. */
+    private static final int SMALL_STEP_BYTES = 60_000;
 
     private final long seed;
     private final EventQueue events;
@@ -88,10 +94,11 @@ public final class RandomRun {
         RandomGenerator random = events.getRandom();
         ShardOptions defaults = ShardOptions.DEFAULTS;
         ShardOptions shardOptions = new ShardOptions(
-                defaults.limits(),
+                drawLimits(),
                 true,
                 events.drawElement(List.of(0L, 1_000L, defaults.cacheBytes())),
-                events.drawElement(List.of(1_500L, defaults.timeoutMillis())));
+                events.drawElement(List.of(1_500L, defaults.timeoutMillis())),
+                events.drawElement(List.of(0L, 400L, defaults.feedMemoryBytes())));
         double drift = events.drawBoolean(0.5) ? MAX_CLOCK_DRIFT : 0;
         if (scale == Scale.LARGE) {
             return new ClusterOptions(30, 72, 25, ClusterOptions.LONG_RETENTION_MILLIS, drift, shardOptions);
@@ -100,6 +107,15 @@ public final class RandomRun {
                 events.drawBoolean(0.25) ? random.nextLong(1_000, 5_000) : ClusterOptions.LONG_RETENTION_MILLIS;
         return new ClusterOptions(
                 random.nextInt(1, 4), random.nextInt(1, 4), random.nextInt(1, 3), retentionMillis, drift, shardOptions);
+    }
+
+    private Limits drawLimits() {
+        Limits limits = Limits.DEFAULTS;
+        return limits.withStateLimits(
+                events.drawBoolean(0.2) ? events.getRandom().nextInt(1, 4) : limits.maxFieldsPerKey(),
+                limits.maxValueBytes(),
+                limits.maxScanBytes(),
+                events.drawBoolean(0.5) ? SMALL_STEP_BYTES : limits.maxStepBytes());
     }
 
     private List<ServiceKey> createKeys() {
@@ -138,6 +154,9 @@ public final class RandomRun {
         if (scale == Scale.LARGE) {
             faults.degradeFleet();
         }
+        LogRollback rollback = scale == Scale.SMALL && events.drawBoolean(LOG_ROLLBACK_PROBABILITY)
+                ? new LogRollback(cluster, durationMicros)
+                : null;
         double milestoneFaultProbability = random.nextDouble(0.4);
         cluster.getNetwork().addFilter(new MilestoneDetector(envelope -> {
             // A containment keeps starting runs, and a request during the final reads would invalidate them.
@@ -155,5 +174,8 @@ public final class RandomRun {
         growth.stop();
         faults.healAll();
         isHealed = true;
+        if (rollback != null) {
+            rollback.injectFault(workload::submitBurst);
+        }
     }
 }

@@ -114,13 +114,13 @@ public final class Simulation {
                 return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "no convergence: " + work.get()));
             }
         }
-        List<ClientRequest> finalReads = readKeys(new ReferenceModel(cluster.getDurableState()).getWrittenKeys());
+        List<ClientRequest> finalReads = readKeys(new ReferenceModel(cluster).getWrittenKeys());
         if (!finalReads.stream().allMatch(ClientRequest::isAcknowledged)) {
             return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "the final reads failed: " + finalReads));
         }
         RunRecord run = new RunRecord(
                 cluster,
-                new ReferenceModel(cluster.getDurableState()),
+                new ReferenceModel(cluster),
                 calls,
                 clients.getRequests().stream()
                         .filter(ClientRequest::isAcknowledged)

@@ -32,6 +32,8 @@ public final class SimulatedProcess implements Clock, Background {
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private State state = State.RUNNING;
 
+    private boolean isOutdated;
+
     public SimulatedProcess(EventQueue events, MachineClock clock) {
         this.events = events;
         this.clock = clock;
@@ -40,6 +42,15 @@ public final class SimulatedProcess implements Clock, Background {
 
     public boolean isRunning() {
         return state == State.RUNNING;
+    }
+
+    /** Gives the process an earlier version of its service's code. */
+    public void markOutdated() {
+        isOutdated = true;
+    }
+
+    public boolean isOutdated() {
+        return isOutdated;
     }
 
     public boolean isCrashed() {

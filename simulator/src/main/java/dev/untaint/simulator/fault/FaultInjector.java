@@ -18,6 +18,7 @@ import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectSink;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 public final class FaultInjector {
     private static final double MAX_DURATION_MILLIS = 9_000;
     private static final long CHURN_INTERVAL_MICROS = 5_000_000;
+    private static final long STOP_TIMEOUT_MICROS = 10_000_000;
     private static final int DEGRADED_SHARD_COUNT = 10;
     private static final long MAX_WALL_OFFSET_MILLIS = 3_600_000;
 
@@ -48,6 +50,7 @@ public final class FaultInjector {
         FAILING_EFFECTS,
         SHARD_ISOLATION,
         SHARD_STOP,
+        SHARD_OUTDATED_CODE,
         SHARD_REPLACEMENT,
         SHARD_DISK_FULL,
         SHARD_DISK_CORRUPT
@@ -60,6 +63,7 @@ public final class FaultInjector {
     private final EffectSink sink;
     private final Consumer<ShardNode> onShardFault;
     private final List<Kind> kinds = new ArrayList<>(List.of(Kind.CRASH));
+    private final Set<SimulatedProcess> stoppedProcesses = new HashSet<>();
     private final Map<Long, Runnable> recoveries = new TreeMap<>();
     /** Cluster time is a median of three, so it tolerates one wrong clock in the metadata group. */
     private final LogNode skewedMetadataNode;
@@ -120,6 +124,9 @@ public final class FaultInjector {
         isHealed = true;
         events.log(() -> "FAULT all healed");
         List.copyOf(recoveries.keySet()).forEach(this::recover);
+        while (!stoppedProcesses.stream().allMatch(SimulatedProcess::isCrashed)) {
+            events.runFor(100);
+        }
     }
 
     private Node drawNode() {
@@ -193,6 +200,7 @@ public final class FaultInjector {
             }
             case SHARD_ISOLATION -> isolateOwner((ShardNode) node);
             case SHARD_STOP -> stopShard((ShardNode) node);
+            case SHARD_OUTDATED_CODE -> deployOutdatedCode((ShardNode) node);
             case SHARD_REPLACEMENT -> replaceShard((ShardNode) node);
             case SHARD_DISK_FULL -> {
                 SimulatedStore store = ((ShardNode) node).getNewestInstance().store();
@@ -297,11 +305,37 @@ public final class FaultInjector {
     private Runnable stopShard(ShardNode node) {
         ShardNode.Instance instance = node.getNewestInstance();
         SimulatedProcess process = instance.process();
-        process.executeAfter(0, () -> instance.shard().stop(() -> events.schedule(0, process::crash)));
+        stopGracefully(instance, process::crash);
         return () -> {
             process.crash();
             restartNode(node);
         };
+    }
+
+    /** As in a rolling deployment, the shard lacks the command handler and the effect types until it has restarted. */
+    private Runnable deployOutdatedCode(ShardNode node) {
+        crashNodes(List.of(node)).run();
+        ShardNode.Instance instance = node.getNewestInstance();
+        SimulatedProcess process = instance.process();
+        process.markOutdated();
+        Runnable restart = () -> {
+            process.crash();
+            restartNode(node);
+        };
+        return () -> {
+            stopGracefully(instance, restart);
+            events.schedule(STOP_TIMEOUT_MICROS, () -> {
+                if (!process.isCrashed()) {
+                    restart.run();
+                }
+            });
+        };
+    }
+
+    private void stopGracefully(ShardNode.Instance instance, Runnable onStopped) {
+        if (stoppedProcesses.add(instance.process())) {
+            instance.process().executeAfter(0, () -> instance.shard().stop(() -> events.schedule(0, onStopped)));
+        }
     }
 
     /** Starts a second process for the shard, and kills the first only when the fault ends. */

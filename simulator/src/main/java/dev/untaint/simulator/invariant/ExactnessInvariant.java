@@ -42,6 +42,13 @@ final class ExactnessInvariant implements Invariant {
             if (!run.model().explainsCommandStep(step, durable.position(), epoch)) {
                 report.accept(step + " did not see history " + epoch);
             }
+            // The oracle knows only the recorded observations, so it cannot tell that one is missing.
+            long requestId = ((StreamRecord.Step) durable.record()).request().id();
+            int lastEpoch =
+                    Math.min(run.getDurableState().getEpoch(), run.model().getRemovalEpoch(requestId) - 1);
+            if (lastEpoch > epoch && !run.model().explainsCommandStep(step, durable.position(), lastEpoch)) {
+                report.accept(step + " survives, but would have another result in history " + lastEpoch);
+            }
         }
     }
 

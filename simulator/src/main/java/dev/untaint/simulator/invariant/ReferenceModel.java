@@ -4,6 +4,8 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.shard.Limits;
+import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -29,11 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceModel {
     private static final int NEVER_REMOVED = Integer.MAX_VALUE;
 
+    private final Limits limits;
     private final List<Closure> closures;
     private final Map<Long, Integer> removalEpochs = new HashMap<>();
     private final Map<ServiceKey, List<DurableRecord>> writesByKey = new LinkedHashMap<>();
 
-    public ReferenceModel(DurableState durableState) {
+    public ReferenceModel(Cluster cluster) {
+        DurableState durableState = cluster.getDurableState();
+        limits = cluster.getOptions().shardOptions().limits();
         closures = durableState.getClosures(0);
         for (Closure closure : closures) {
             streamMembers(closure).forEach(id -> removalEpochs.putIfAbsent(id, closure.epoch()));
@@ -120,10 +125,36 @@ public final class ReferenceModel {
         };
     }
 
-    private static boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {
+    /** A limit justifies a failure. It does not demand one, since a repair may leave a key beyond its limits. */
+    private boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {
         Map<String, Value> fields = new TreeMap<>(initialFields);
-        return step.getAccesses().stream()
-                .allMatch(access -> evaluate(access.instruction(), fields).equals(access.result()));
+        long recordBytes = 0;
+        for (ExecutedStep.Access access : step.getAccesses()) {
+            String field = findWrittenField(access.instruction());
+            recordBytes += countBytes(fields, field);
+            Object expected = evaluate(access.instruction(), fields);
+            recordBytes += countBytes(fields, field);
+            boolean exceedsLimit = recordBytes > limits.maxStepBytes()
+                    || fields.size() > Math.max(limits.maxFieldsPerKey(), initialFields.size());
+            if (!expected.equals(access.result())
+                    && !(exceedsLimit && access.result().equals(ExecutedStep.FAILED))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static @Nullable String findWrittenField(Instruction.FieldAccess access) {
+        return switch (access) {
+            case Instruction.Put put -> put.field();
+            case Instruction.Add add -> add.field();
+            case Instruction.Apply apply -> apply.field();
+            case Instruction.Get _, Instruction.GetAll _, Instruction.AtLeast _ -> null;
+        };
+    }
+
+    private static int countBytes(Map<String, Value> fields, @Nullable String field) {
+        return field != null && fields.get(field) instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0;
     }
 
     private static Object evaluate(Instruction.FieldAccess access, Map<String, Value> fields) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
 public record ProgramService(
@@ -21,7 +22,10 @@ public record ProgramService(
         BooleanSupplier isResubmittable)
         implements ServiceCode {
     @Override
-    public HandlerInfo findHandler(String name) {
+    public @Nullable HandlerInfo findHandler(String name) {
+        if (process.isOutdated() && name.equals(Program.COMMAND_HANDLER)) {
+            return null;
+        }
         return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, isResubmittable.getAsBoolean());
     }
 
@@ -51,6 +55,11 @@ public record ProgramService(
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
         sink.deliver(effectId, false, process, onCompletion);
+    }
+
+    @Override
+    public boolean hasEffectType(String type) {
+        return !process.isOutdated();
     }
 
     @Override
