@@ -48,3 +48,29 @@ The closed loop still misses 0.70. We did not separate the remaining causes: two
 JVM also compiles, and the fence counts. A duty cycle below one thread was not tried, because it would lengthen the fenced round too.
 
 Reading the statistics around every phase took 2.6% of the tracer's CPU. A thread now reads them at most every 10 ms.
+
+## Pacing by the clients' loss
+
+**Problem.** With both mechanisms above, closed-loop clients on 7 saturated cores kept 54% of their throughput while 3 million fields were
+repaired in 14 s: about 60% during the trace, and 22% in the sweep. The promise is 70%. Each mechanism limits one thread, but followers,
+collectors, compilers and stores do a repair's work too, and no node knows which others share its cores.
+
+| option | verdict |
+|---|---|
+| A duty cycle from each machine's idle cores or run queues | Not built. It cannot see a saturated event loop or disk, and would slow a repair whose clients lose nothing. |
+| A controller per log group | Not built. A group without live traffic would take the cores of the others. |
+| Throughput against its value before the repair | Not enough: when a bulk load ends just before the repair, an idle cluster would repair at the lowest speed. |
+| **That, with the demand lowered in proportion to the requests in progress** (Little's law), summed over the cluster | Built: `ThroughputController`. |
+
+Shards keep their own baselines, so a failover of the coordinator loses only the controller's state. The share becomes a pause after each call of
+the tracer and each slice of the sweep. Open-loop traffic with spare capacity loses nothing, so its repair runs at full speed.
+
+| step | result, one run each beside other work |
+|---|---|
+| An integral controller with a target loss of 0.15 | about 85% (97% by the test's baseline, which had a dip), in 45 s |
+| A target of 0.18, or 0.10 until the first reaction's loss is made up for | The checker's `basic` at scale 4 on 8 cores: 0.82 in 4.1 s, against 0.69 in 3.7 s before. |
+| The same while other work reached a load average of 42 | **No verdict:** the run ended early, most likely at the repair's timeout of 65 s. We kept no log. |
+| A loss that remains at 3% of the full speed is taken off the demand | The controller blamed the repair for any loss, and stayed at its floor of 2%. `ThroughputControllerTest` now covers that. |
+
+The cost is the repair's duration on a saturated cluster, about three times as long. That is what the promise implies: the work is the same, and gets a
+fifth of the machine.

@@ -70,3 +70,20 @@ Seeds 1,000,000 to 1,200,003 on commit `0fa9909` had one failure, seed 1160747: 
 just restarted with its clock 32 minutes ahead, had heard only that clock, and gave it to a shard. The shard's ids stayed 32 minutes in
 the future, where a selector that ends now would also have missed them. A node now gives out no time until it has heard two clocks.
 On commit `f66a1bc`, which has that fix, the same 200,004 seeds passed.
+
+## Why 200,000 seeds missed the faults of `bc612d4`
+
+More seeds would not have helped. Each fault lay outside what a run could do, or what an invariant could see.
+
+| gap | faults that it hid | now |
+|---|---|---|
+| The faults were those of the stated model, so the log never lost an entry. | old, empty and foreign disks | `LogRollback`, `LossTest` |
+| Limits and budgets had their defaults, which a run of 100 requests never reaches. | failures on size limits, refused containments, large feeds and outboxes | drawn from tiny values |
+| The oracle takes the recorded observations as complete, so a missing one is invisible to it. | a failure on a size limit | Each surviving step's results, as its code saw them, must also hold in the last history. |
+| Invariants restated the mechanism and not the user's rule: a child *starts* once, the principal's *own* effects wait, resubmission is ordered *per key*. | lost credits, released payouts, reordered and repeated requests, writes behind a 503 | See [child requests](child-requests.md), [containment](containment.md) and [resubmission](resubmission.md). |
+| Every process had the same code. | children dropped in a deployment | `SHARD_OUTDATED_CODE` |
+| With a short retention, any refusal counted as right. | a repair refused for an old child | `DelayedChildTest`; random runs still accept any refusal then |
+| Files, HTTP, JSON and the admin API are outside the simulator. | I/O errors, and most of what a responder saw | `FaultyDisksTest` runs the real storage code on a faulty file system. The rest has tests of its own. |
+
+With the fixes in place, the first 600 seeds with the new faults passed, so we planted two of the old bugs again. Without the observation of a
+full key, 6 of 400 seeds fail. With a lineage that accepts every history, 8 of 400 do.
