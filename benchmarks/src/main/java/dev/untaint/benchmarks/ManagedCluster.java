@@ -31,7 +31,11 @@ public final class ManagedCluster implements AutoCloseable {
     public static ClusterSpec.Builder createSpec(Profile profile, boolean tracking) {
         Profile.Cluster shape = profile.cluster();
         ClusterSpec.Builder builder = ClusterSpec.builder(Tamberlo.NAME)
-                .applicationSettings(Map.of("service_count", Integer.toString(shape.services())))
+                .applicationSettings(Map.of(
+                        "service_count",
+                        Integer.toString(shape.services()),
+                        "supporting_key_count",
+                        Integer.toString(profile.population().supportingKeys())))
                 .settings(Map.of("tracking_enabled", tracking, "unix_sockets_enabled", true))
                 .logGroupCount(shape.logGroups())
                 .serviceJvmOptions(shape.serviceJvmOptions())

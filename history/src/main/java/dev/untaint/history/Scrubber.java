@@ -15,12 +15,15 @@ final class Scrubber {
     private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
+    /** For benchmarks that count the reads of many groups in one process (journal/incident-benchmark.md). */
+    private static final long FIRST_PASS_DELAY_SECONDS = Long.getLong("untaint.scrubDelaySeconds", 0);
+
     private final Catalog catalog;
     private final BaseStore base;
     private final Deque<MappedFile> remainingFiles = new ArrayDeque<>();
     private long position;
     private byte @Nullable [] baseCursor;
-    private long nextSliceNanos = System.nanoTime();
+    private long nextSliceNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(FIRST_PASS_DELAY_SECONDS);
 
     Scrubber(Catalog catalog, BaseStore base) {
         this.catalog = catalog;

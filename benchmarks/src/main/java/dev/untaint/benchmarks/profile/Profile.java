@@ -62,12 +62,17 @@ public record Profile(
         }
     }
 
-    /** The marketplace's size. */
-    public record Population(int sellers, int listingsPerSeller, int buyers) {
+    /**
+     * The marketplace's size.
+     *
+     * @param supportingKeys the number of keys of each supporting service
+     */
+    public record Population(int sellers, int listingsPerSeller, int buyers, int supportingKeys) {
         public Population {
             requirePositive("population.sellers", sellers);
             requireRange("population.listings_per_seller", listingsPerSeller, 1, 1_000);
             requirePositive("population.buyers", buyers);
+            requirePositive("population.supporting_keys", supportingKeys);
         }
     }
 
@@ -121,11 +126,25 @@ public record Profile(
      *
      * @param commands the number of commands, with child requests
      * @param concurrency the number of requests in flight while it is loaded
+     * @param generated whether it is written into the nodes' files before they start, with the records of queries,
+     *     instead of being sent over HTTP. The remaining parameters apply only then.
+     * @param commandsPerSecond the rate by which its records are dated
+     * @param laterCommands further commands after the incident, which write its dirty fields but do not observe them
+     * @param distinctQueries this many queries run, and their reads are then repeated with new ids
      */
-    public record History(long commands, int concurrency) {
+    public record History(
+            long commands,
+            int concurrency,
+            boolean generated,
+            int commandsPerSecond,
+            long laterCommands,
+            int distinctQueries) {
         public History {
             requirePositive("history.commands", (double) commands);
             requireRange("history.concurrency", concurrency, 1, 50_000);
+            requireRange("history.commands_per_second", commandsPerSecond, 1, 100_000);
+            requireRange("history.later_commands", (double) laterCommands, 0, generated ? 1e12 : 0);
+            requirePositive("history.distinct_queries", distinctQueries);
         }
     }
 

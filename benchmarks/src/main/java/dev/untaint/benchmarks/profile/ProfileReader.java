@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.profile;
 
+import dev.untaint.examples.tamberlo.Tamberlo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,7 +15,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** Reads profiles. Every parameter is required, and an unknown one is an error. */
+/** Reads profiles. Every parameter without a default is required, and an unknown one is an error. */
 public final class ProfileReader {
     private static final YAMLMapper MAPPER = YAMLMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -23,6 +24,13 @@ public final class ProfileReader {
                     DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
                     DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .build();
+
+    private static final Map<String, String> DEFAULTS = Map.of(
+            "population.supporting_keys", Integer.toString(Tamberlo.DEFAULT_SUPPORTING_KEY_COUNT),
+            "history.generated", "false",
+            "history.commands_per_second", "9000",
+            "history.later_commands", "0",
+            "history.distinct_queries", "16000000");
 
     private ProfileReader() {}
 
@@ -54,10 +62,12 @@ public final class ProfileReader {
             if (!(MAPPER.readTree(input) instanceof ObjectNode root)) {
                 throw new InvalidProfileException(source + " is not a YAML mapping");
             }
-            overrides.forEach((name, value) -> {
-                JsonPointer pointer = JsonPointer.compile("/" + name.replace('.', '/'));
-                root.withObject(pointer.head()).set(pointer.last().getMatchingProperty(), MAPPER.readTree(value));
+            DEFAULTS.forEach((name, value) -> {
+                if (root.at(createPointer(name)).isMissingNode()) {
+                    setParameter(root, name, value);
+                }
             });
+            overrides.forEach((name, value) -> setParameter(root, name, value));
             return MAPPER.treeToValue(root, Profile.class);
         } catch (JacksonException e) {
             String reason = e.getCause() instanceof IllegalArgumentException cause
@@ -65,5 +75,14 @@ public final class ProfileReader {
                     : e.getOriginalMessage();
             throw new InvalidProfileException(source + ": " + reason, e);
         }
+    }
+
+    private static void setParameter(ObjectNode root, String name, String value) {
+        JsonPointer pointer = createPointer(name);
+        root.withObject(pointer.head()).set(pointer.last().getMatchingProperty(), MAPPER.readTree(value));
+    }
+
+    private static JsonPointer createPointer(String name) {
+        return JsonPointer.compile("/" + name.replace('.', '/'));
     }
 }

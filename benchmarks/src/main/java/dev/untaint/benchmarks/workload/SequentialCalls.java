@@ -2,6 +2,7 @@ package dev.untaint.benchmarks.workload;
 
 import dev.untaint.api.CallResult;
 import dev.untaint.api.CommandRef;
+import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
@@ -10,16 +11,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs parallel calls one after another, for contexts that run handlers without a cluster. Not thread-safe. */
-final class SequentialCalls implements ParallelCalls {
+public final class SequentialCalls implements ParallelCalls {
     /** Runs one call to its end. */
-    interface Invoker {
+    public interface Invoker {
         <O> O callHandler(HandlerRef<?, O> handler, String key, @Nullable Object input);
     }
 
     private final Invoker invoker;
     private final List<Runnable> pendingCalls = new ArrayList<>();
 
-    SequentialCalls(Invoker invoker) {
+    public SequentialCalls(Invoker invoker) {
         this.invoker = invoker;
     }
 
@@ -40,8 +41,18 @@ final class SequentialCalls implements ParallelCalls {
 
     @Override
     public void join() {
-        pendingCalls.forEach(Runnable::run);
+        HandlerFailedException firstFailure = null;
+        for (Runnable call : pendingCalls) {
+            try {
+                call.run();
+            } catch (HandlerFailedException failure) {
+                firstFailure = firstFailure == null ? failure : firstFailure;
+            }
+        }
         pendingCalls.clear();
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
     }
 
     private <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {

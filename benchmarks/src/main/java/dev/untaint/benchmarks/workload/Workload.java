@@ -30,6 +30,7 @@ public final class Workload {
     private final Profile profile;
     private final RequestMix liveMix;
     private final RequestMix commandMix;
+    private final RequestMix queryMix;
     private final CallShapes shapes;
     private final long historyRequestCount;
     private final Map<Long, RequestKind> forgeriesByIndex = new HashMap<>();
@@ -38,6 +39,7 @@ public final class Workload {
         this.profile = profile;
         liveMix = new RequestMix(profile.traffic(), profile.traffic().queryShare());
         commandMix = new RequestMix(profile.traffic(), 0);
+        queryMix = new RequestMix(profile.traffic(), 1);
         shapes = new CallShapes(profile.traffic(), liveMix);
         // A payout of an empty balance sends no child request, so only settlements count towards the minimum.
         double commandsPerRequest = commandMix.computeMean(kind -> kind == RequestKind.CHECKOUT ? 2 : 1);
@@ -63,7 +65,14 @@ public final class Workload {
 
     /** Returns the function from an index to its request. It belongs to one thread. */
     public LongFunction<UserRequest> createSource(Phase phase) {
-        return new Source(phase);
+        return new Source(phase, phase == Phase.HISTORY ? commandMix : liveMix);
+    }
+
+    /** Returns the function from an index to a query of a generated history. It belongs to one thread. */
+    public LongFunction<UserRequest> createQuerySource() {
+        // No live request has a negative index.
+        var source = new Source(Phase.BASELINE, queryMix);
+        return index -> source.apply(-1 - index);
     }
 
     private void scheduleForgeries(Profile.Attack attack) {
@@ -86,9 +95,9 @@ public final class Workload {
         private final ObjectSampler<RequestKind> kinds;
         private SplittableRandom requestRandom = new SplittableRandom(0);
 
-        Source(Phase phase) {
+        Source(Phase phase, RequestMix mix) {
             this.phase = phase;
-            kinds = (phase == Phase.HISTORY ? commandMix : liveMix).createSampler(random);
+            kinds = mix.createSampler(random);
         }
 
         @Override

@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 final class SupportingServices {
     private static final Field<Long> EVENT_COUNT = Field.int64("event_count");
     private static final long EVENT_QUOTA = 1_000_000_000;
-    private static final int KEY_COUNT = 5_000;
 
     /** One in this many of a command's supporting calls records an event. The others check the quota. */
     private static final int WRITE_INTERVAL = 3;
@@ -37,8 +36,13 @@ final class SupportingServices {
 
     private final List<String> names;
     private final List<Handlers> hosts;
+    private final int keyCount;
 
-    SupportingServices(int serviceCount) {
+    SupportingServices(int serviceCount, int keyCount) {
+        if (keyCount < 1) {
+            throw new IllegalArgumentException("supporting_key_count must be positive, but is " + keyCount);
+        }
+        this.keyCount = keyCount;
         if (serviceCount < CORE_SERVICES.size() || serviceCount > MAX_SERVICE_COUNT) {
             throw new IllegalArgumentException("service_count must be in %d..%d for tamberlo, but is %d"
                     .formatted(CORE_SERVICES.size(), MAX_SERVICE_COUNT, serviceCount));
@@ -128,8 +132,8 @@ final class SupportingServices {
         return hosts.get(selectIndex(tree.seed(), hosts.size(), SERVICE_SKEW));
     }
 
-    private static String selectKey(CallTree tree) {
-        return "e" + selectIndex(tree.seed() >> 15, KEY_COUNT, KEY_SKEW);
+    private String selectKey(CallTree tree) {
+        return "e" + selectIndex(tree.seed() >> 15, keyCount, KEY_SKEW);
     }
 
     /** Maps the low 15 bits of {@code bits} to an index below {@code count}, low indexes more often. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 public final class Tamberlo implements Application {
     public static final String NAME = "tamberlo";
     public static final int MAX_SERVICE_COUNT = 70;
+    public static final int DEFAULT_SUPPORTING_KEY_COUNT = 5_000;
 
     static final List<String> CORE_SERVICES = List.of(
             Gateway.NAME,
@@ -30,7 +31,9 @@ public final class Tamberlo implements Application {
 
     /** Returns the names of the services of a deployment with {@code serviceCount} services, from 12 to 70. */
     public static List<String> getServiceNames(int serviceCount) {
-        return Stream.concat(CORE_SERVICES.stream(), new SupportingServices(serviceCount).getNames().stream())
+        return Stream.concat(
+                        CORE_SERVICES.stream(),
+                        new SupportingServices(serviceCount, DEFAULT_SUPPORTING_KEY_COUNT).getNames().stream())
                 .toList();
     }
 
@@ -39,11 +42,15 @@ public final class Tamberlo implements Application {
         return NAME;
     }
 
-    /** Reads the settings {@code service_count} (default 12) and {@code effect_url} (see {@link EffectEndpoint}). */
+    /**
+     * Reads the settings {@code service_count} (default 12), {@code supporting_key_count} (per service) and
+     * {@code effect_url} (see {@link EffectEndpoint}).
+     */
     @Override
     public List<Service> services(Map<String, String> settings) {
         String serviceCount = settings.getOrDefault("service_count", Integer.toString(CORE_SERVICES.size()));
-        var supporting = new SupportingServices(Integer.parseInt(serviceCount));
+        String keyCount = settings.getOrDefault("supporting_key_count", Integer.toString(DEFAULT_SUPPORTING_KEY_COUNT));
+        var supporting = new SupportingServices(Integer.parseInt(serviceCount), Integer.parseInt(keyCount));
         var effects = new EffectEndpoint(settings);
         var builders = new ArrayList<>(List.of(
                 new Gateway(supporting).define(),

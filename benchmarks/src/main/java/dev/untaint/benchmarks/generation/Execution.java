@@ -1,0 +1,111 @@
+package dev.untaint.benchmarks.generation;
+
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.benchmarks.workload.UserRequest;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.examples.tamberlo.Gateway;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One user request with its descendants, which run atomically at the time of its slot. A speculative execution reads
+ * the fields while another thread writes them, and changes nothing before {@link #commit}. Owned by one thread at a time.
+ */
+final class Execution {
+    private static final int USUAL_ACCESS_COUNT = 48;
+
+    /** The records of the shards that this process needs, in order. */
+    final List<Draft> drafts = new ArrayList<>();
+
+    private final Map<String, ServiceState> services;
+    private final Schedule schedule;
+    private final long slot;
+    private final UserRequest request;
+    private final boolean speculative;
+    private final List<Access> accesses = new ArrayList<>(USUAL_ACCESS_COUNT);
+    private final List<Runnable> children = new ArrayList<>();
+    private boolean abandoned;
+    private int idCount;
+
+    Execution(
+            Map<String, ServiceState> services,
+            Schedule schedule,
+            long slot,
+            UserRequest request,
+            boolean speculative) {
+        this.services = services;
+        this.schedule = schedule;
+        this.slot = slot;
+        this.request = request;
+        this.speculative = speculative;
+    }
+
+    Execution run() {
+        long id = createId(getService(Gateway.NAME).getShardId(request.user()));
+        var info = new RequestInfo(id, Ids.NONE, request.user(), TraceId.NONE);
+        runRequest(info, Gateway.NAME, request.kind().getHandlerName(), request.user(), request.body());
+        for (int index = 0; index < children.size(); index++) {
+            children.get(index).run();
+        }
+        return this;
+    }
+
+    /**
+     * Applies the writes, if every observation still holds. Otherwise it runs the request again. One thread calls this
+     * for all executions, in the order of their slots.
+     *
+     * @return the execution that took effect
+     */
+    Execution commit() {
+        int appliedCount = 0;
+        while (appliedCount < accesses.size() && accesses.get(appliedCount).apply()) {
+            appliedCount++;
+        }
+        if (appliedCount == accesses.size() && !abandoned) {
+            return this;
+        }
+        accesses.subList(0, appliedCount).reversed().forEach(Access::rollBack);
+        return new Execution(services, schedule, slot, request, false).run();
+    }
+
+    void addAccess(Access access) {
+        if (speculative) {
+            accesses.add(access);
+        } else if (!access.apply()) {
+            throw new IllegalStateException("a field changed during the serial execution of slot " + slot);
+        }
+    }
+
+    /** Makes {@link #commit} run the request again, because it has an observation that no access can validate. */
+    void abandonSpeculation() {
+        abandoned = true;
+    }
+
+    /** Runs {@code child} after the request that sends it. */
+    void addChild(Runnable child) {
+        children.add(child);
+    }
+
+    Outcome runRequest(RequestInfo info, String service, String handler, String key, @Nullable Object input) {
+        try {
+            new GeneratorContext(this, info, null, getService(service), handler, key).runHandler(input);
+            return Outcome.OK;
+        } catch (HandlerFailedException _) {
+            return Outcome.HANDLER_FAILED; // A listing is sold out. As in a cluster, the steps so far stay.
+        }
+    }
+
+    ServiceState getService(String name) {
+        return Objects.requireNonNull(services.get(name), name);
+    }
+
+    long createId(int shardId) {
+        return schedule.createId(slot, shardId, idCount++);
+    }
+}
