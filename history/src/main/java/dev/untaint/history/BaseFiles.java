@@ -8,27 +8,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Moves the files of a {@link BaseStore} into a checkpoint, which has no subdirectories, and back. */
+/** Moves the files of a {@link BaseStore} into a checkpoint, which has no subdirectories, and back. There each name starts with the store's. */
 final class BaseFiles {
-    private static final String PREFIX = "history-base-";
-
     private BaseFiles() {}
 
-    static List<Manifest.BaseFile> moveToCheckpoint(Path source, Path checkpointDirectory) throws IOException {
+    static List<Manifest.BaseFile> moveToCheckpoint(Path source, Path checkpointDirectory, String storeName)
+            throws IOException {
         List<Manifest.BaseFile> files = new ArrayList<>();
         for (Path path : listFiles(source)) {
             files.add(describeFile(path));
-            Files.move(path, checkpointDirectory.resolve(PREFIX + path.getFileName()));
+            Files.move(path, checkpointDirectory.resolve(storeName + "-" + path.getFileName()));
         }
         Files.delete(source);
         return files;
     }
 
     /** RocksDB tolerates a damaged end of its metadata as a torn write, so that is verified here. */
-    static void restore(Path checkpointDirectory, List<Manifest.BaseFile> files, Path target) throws IOException {
+    static void restore(Path checkpointDirectory, String storeName, List<Manifest.BaseFile> files, Path target)
+            throws IOException {
         Files.createDirectory(target);
         for (Manifest.BaseFile file : files) {
-            Path source = checkpointDirectory.resolve(PREFIX + file.name());
+            Path source = checkpointDirectory.resolve(storeName + "-" + file.name());
             Path path = target.resolve(file.name());
             if (isTableFile(path)) {
                 Files.createLink(path, source);

@@ -8,28 +8,29 @@ import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.history.UnreadableHistoryException;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.StoreLayout;
-import dev.untaint.rocksdb.NativeLibrary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The base states of all streams, in a RocksDB that is created at the first fold. It has no write-ahead log, because
+ * The stores of all streams as they were at one offset: the base states, or the snapshots. They are in a RocksDB that is created at the first fold. It has no write-ahead log, because
  * only checkpoints outlive the process. Thread-safe; the owner thread calls only methods that take no lock.
  * After a failed flush or compaction RocksDB stays read-only, so the failure listener gets each of its errors.
  *
@@ -46,12 +47,12 @@ final class BaseStore implements AutoCloseable {
         T run(RocksDB database) throws RocksDBException, IOException;
     }
 
+    static final String BASE_NAME = "history-base";
+
     private static final byte[] PROGRESS_KEY = {(byte) 255};
     private static final byte[] POSITION_KEY = {0};
     private static final byte[] FIRST_ENTRY_KEY = {1};
     private static final Codec<Progress> PROGRESS_CODEC = Codecs.get(Progress.class);
-    private static final int MAX_OPEN_FILES = 256;
-    private static final long WRITE_BUFFER_BYTES = 16 << 20;
 
     private final Path directory;
     private final Consumer<Throwable> failureListener;
@@ -73,17 +74,26 @@ final class BaseStore implements AutoCloseable {
                 .array();
     }
 
-    synchronized void restore(Path checkpointDirectory, List<Manifest.BaseFile> files) throws IOException {
+    synchronized void restore(Path checkpointDirectory, String storeName, List<Manifest.BaseFile> files)
+            throws IOException {
         if (files.isEmpty()) {
             return;
         }
-        BaseFiles.restore(checkpointDirectory, files, directory);
+        BaseFiles.restore(checkpointDirectory, storeName, files, directory);
         Progress progress = PROGRESS_CODEC.decode(runRead(database -> database.get(PROGRESS_KEY)));
         if (progress.layoutVersion != StoreLayout.FORMAT_VERSION) {
             throw new IOException("the base states have the unsupported layout version " + progress.layoutVersion);
         }
         foldedOffset = progress.foldedOffset;
         updateDiskBytes();
+    }
+
+    /** Throws unless all records before {@code firstOffset}, which have been deleted, are folded. */
+    void requireFoldedOffset(long firstOffset) {
+        if (foldedOffset < firstOffset) {
+            throw new CorruptHistoryException(
+                    directory + " ends at offset " + foldedOffset + ", before the records at " + firstOffset);
+        }
     }
 
     long getFoldedOffset() {
@@ -99,19 +109,26 @@ final class BaseStore implements AutoCloseable {
         return value == null ? 0 : StoreLayout.NUMBER_CODEC.decode(value);
     }
 
-    /** Atomically applies the mutations of the records up to {@code newFoldedOffset}. Both maps are by shard id. */
-    synchronized void write(Map<Integer, List<Mutation>> mutations, Map<Integer, Long> positions, long newFoldedOffset)
-            throws IOException {
+    /** Returns about how many bytes a stream's entries take in the table files, compressed. */
+    synchronized long estimateStreamBytes(int shardId) throws IOException {
+        try (Slice start = new Slice(createKey(shardId, new byte[0]));
+                Slice limit = new Slice(createKey(shardId + 1, new byte[0]))) {
+            List<Range> ranges = List.of(new Range(start, limit));
+            return runRead(database -> database.getApproximateSizes(ranges, SizeApproximationFlag.INCLUDE_FILES)[0]);
+        }
+    }
+
+    /** Atomically applies {@code changes}, which start at {@link #getFoldedOffset}. */
+    synchronized void write(MutationBatch changes) throws IOException {
+        long newFoldedOffset = changes.getEndOffset();
         runWrite(database -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
-                for (Map.Entry<Integer, List<Mutation>> stream : mutations.entrySet()) {
-                    addMutations(batch, stream.getKey(), stream.getValue());
-                }
-                for (Map.Entry<Integer, Long> stream : positions.entrySet()) {
+                for (MutationBatch.StreamChanges stream : changes.getStreams()) {
                     batch.put(
-                            createKey(stream.getKey(), POSITION_KEY),
-                            StoreLayout.NUMBER_CODEC.encode(stream.getValue()));
+                            createKey(stream.getStreamId(), POSITION_KEY),
+                            StoreLayout.NUMBER_CODEC.encode(stream.getPosition()));
+                    addMutations(batch, stream.getStreamId(), stream.listLastMutations());
                 }
                 batch.put(
                         PROGRESS_KEY, PROGRESS_CODEC.encode(new Progress(StoreLayout.FORMAT_VERSION, newFoldedOffset)));
@@ -154,7 +171,8 @@ final class BaseStore implements AutoCloseable {
             }
         });
         updateDiskBytes();
-        return BaseFiles.moveToCheckpoint(staging, checkpointDirectory);
+        return BaseFiles.moveToCheckpoint(
+                staging, checkpointDirectory, directory.getFileName().toString());
     }
 
     @Override
@@ -228,12 +246,7 @@ final class BaseStore implements AutoCloseable {
             throw new IllegalStateException("the history is closed");
         }
         if (options == null) {
-            NativeLibrary.load();
-            options = new Options()
-                    .setCreateIfMissing(true)
-                    .setMaxOpenFiles(MAX_OPEN_FILES)
-                    .setWriteBufferSize(WRITE_BUFFER_BYTES)
-                    .setAvoidFlushDuringShutdown(true);
+            options = BaseStoreOptions.create();
         }
         if (openDatabase == null) {
             openDatabase = RocksDB.open(options, directory.toString());

@@ -1,13 +1,8 @@
 package dev.untaint.history;
 
-import dev.untaint.core.store.Mutation;
-import dev.untaint.core.store.StoreLayout;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Folds each data file that has wholly expired into the base states, and then deletes what is folded. One background
@@ -18,18 +13,20 @@ final class Expirer {
 
     private final Catalog catalog;
     private final BaseStore base;
+    private final BaseStore snapshots;
     private final SegmentReader reader;
     private final long pauseNanos;
     private volatile long resumeNanos = System.nanoTime();
 
-    Expirer(Catalog catalog, BaseStore base, Duration pause) {
+    Expirer(Catalog catalog, BaseStore base, BaseStore snapshots, Duration pause) {
         this.catalog = catalog;
         this.base = base;
+        this.snapshots = snapshots;
         this.reader = new SegmentReader(catalog);
         this.pauseNanos = pause.toNanos();
     }
 
-    /** A shard starts its rebuild again whenever its base state changes, so its fetches pause the folding. */
+    /** A copy or a rebuild starts again if records that it needs are folded, so its fetches pause the folding. */
     void postponeFolding() {
         resumeNanos = System.nanoTime() + pauseNanos;
     }
@@ -38,7 +35,7 @@ final class Expirer {
     boolean expireFiles() throws IOException {
         deleteFoldedFiles(DataFile.class);
         deleteFoldedFiles(IndexRun.class);
-        long expirableOffset = catalog.getExpirableOffset();
+        long expirableOffset = Math.min(catalog.getExpirableOffset(), snapshots.getFoldedOffset());
         long targetOffset = catalog.getVersion().getFiles(DataFile.class).stream()
                 .mapToLong(DataFile::getEndOffset)
                 .filter(endOffset -> endOffset <= expirableOffset)
@@ -47,27 +44,9 @@ final class Expirer {
         if (targetOffset <= base.getFoldedOffset() || System.nanoTime() - resumeNanos < 0) {
             return false;
         }
-        foldBatch(base.getFoldedOffset(), Math.min(targetOffset, base.getFoldedOffset() + BATCH_BYTES));
+        long fromOffset = base.getFoldedOffset();
+        base.write(MutationBatch.read(reader, fromOffset, Math.min(targetOffset, fromOffset + BATCH_BYTES)));
         return true;
-    }
-
-    private void foldBatch(long fromOffset, long toOffset) throws IOException {
-        Map<Integer, List<Mutation>> mutations = new TreeMap<>();
-        Map<Integer, Long> positions = new TreeMap<>();
-        long offset = fromOffset;
-        for (; offset < toOffset; offset += reader.getFrameBytes()) {
-            if (!reader.readFrame(offset)) {
-                throw new IllegalStateException("offset " + offset + " was deleted before it was folded");
-            }
-            List<Mutation> stream = mutations.computeIfAbsent(reader.getShardId(), _ -> new ArrayList<>());
-            int previousCount = stream.size();
-            StoreLayout.forEachMutation(
-                    reader.getPosition(), reader.wrapRecord().decode(), stream::add);
-            if (stream.size() > previousCount) {
-                positions.put(reader.getShardId(), reader.getPosition());
-            }
-        }
-        base.write(mutations, positions, offset);
     }
 
     private void deleteFoldedFiles(Class<? extends HistoryFile> type) throws IOException {

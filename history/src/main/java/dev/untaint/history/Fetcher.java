@@ -8,13 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the pages from which a shard rebuilds its store. Thread-safe. */
 final class Fetcher {
+    /** A store loads this much of a compressed snapshot in about the time in which it replays one position. */
+    private static final int SNAPSHOT_BYTES_PER_POSITION = 16;
+
     private final Catalog catalog;
     private final BaseStore base;
+    private final BaseStore snapshots;
     private final Expirer expirer;
 
-    Fetcher(Catalog catalog, BaseStore base, Expirer expirer) {
+    /** A store that lacks fewer positions is never replaced, so that following a stream takes no lock. */
+    private final long minLagPositions;
+
+    Fetcher(Catalog catalog, BaseStore base, Snapshotter snapshotter, Expirer expirer) {
         this.catalog = catalog;
         this.base = base;
+        this.snapshots = snapshotter.getStore();
+        this.minLagPositions = snapshotter.getIntervalBytes() / SNAPSHOT_BYTES_PER_POSITION;
         this.expirer = expirer;
     }
 
@@ -28,6 +37,29 @@ final class Fetcher {
         }
         expirer.postponeFolding();
         return base.readPage(shardId, baseCursor, maxBytes);
+    }
+
+    StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) throws IOException {
+        if (cursor == null && !isSnapshotFaster(shardId, afterPosition)) {
+            StreamPage page = fetch(shardId, afterPosition, null, maxBytes);
+            if (page instanceof StreamPage.Records) {
+                return page;
+            }
+        }
+        expirer.postponeFolding();
+        return snapshots.readPage(shardId, cursor, maxBytes);
+    }
+
+    private boolean isSnapshotFaster(int shardId, long afterPosition) throws IOException {
+        if (afterPosition == 0) {
+            return snapshots.getBasePosition(shardId) > 0;
+        }
+        if (catalog.getEndPosition(shardId) - afterPosition < minLagPositions) {
+            return false;
+        }
+        long skippedPositions = snapshots.getBasePosition(shardId) - afterPosition;
+        return skippedPositions >= minLagPositions
+                && skippedPositions > snapshots.estimateStreamBytes(shardId) / SNAPSHOT_BYTES_PER_POSITION;
     }
 
     private StreamPage readRecords(int shardId, long afterPosition, int maxBytes) {

@@ -10,15 +10,17 @@ public final class HistoryCheckpoint {
     private final Catalog catalog;
     private final Sealer sealer;
     private final BaseStore base;
+    private final Snapshotter snapshotter;
     private final long startOffset;
     private final long endOffset;
     private final long maxTick;
     private final long[] endPositions;
 
-    HistoryCheckpoint(Catalog catalog, Sealer sealer, BaseStore base, long maxTick) {
+    HistoryCheckpoint(Catalog catalog, Sealer sealer, BaseStore base, Snapshotter snapshotter, long maxTick) {
         this.catalog = catalog;
         this.sealer = sealer;
         this.base = base;
+        this.snapshotter = snapshotter;
         this.startOffset = catalog.getStartOffset();
         this.endOffset = catalog.getEndOffset();
         this.maxTick = maxTick;
@@ -36,12 +38,14 @@ public final class HistoryCheckpoint {
             Version linked = catalog.linkFiles(directory, endOffset);
             // The base states come last, so they include every record whose file was deleted before the links.
             List<Manifest.BaseFile> baseFiles = base.writeCheckpoint(directory);
+            snapshotter.writeCheckpoint(directory);
             long[] dataBoundaries = listBoundaries(linked.getFiles(DataFile.class));
             long[] indexBoundaries = listBoundaries(linked.getFiles(IndexRun.class));
             long deletedTick = linked.getDeletedTick();
             new Manifest(startOffset, maxTick, deletedTick, dataBoundaries, indexBoundaries, endPositions, baseFiles)
                     .write(directory);
         } finally {
+            snapshotter.unpinOffset();
             catalog.unpinOffsets();
         }
     }

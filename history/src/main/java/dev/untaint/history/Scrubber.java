@@ -3,8 +3,8 @@ package dev.untaint.history;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies all checksums at about 16 MiB/s, so that damage to bytes that nobody reads is found while the peers still
@@ -19,15 +19,16 @@ final class Scrubber {
     private static final long FIRST_PASS_DELAY_SECONDS = Long.getLong("untaint.scrubDelaySeconds", 0);
 
     private final Catalog catalog;
-    private final BaseStore base;
+    private final List<BaseStore> stores;
     private final Deque<MappedFile> remainingFiles = new ArrayDeque<>();
+    private final Deque<BaseStore> remainingStores = new ArrayDeque<>();
     private long position;
-    private byte @Nullable [] baseCursor;
+    private byte[] storeCursor = new byte[0];
     private long nextSliceNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(FIRST_PASS_DELAY_SECONDS);
 
-    Scrubber(Catalog catalog, BaseStore base) {
+    Scrubber(Catalog catalog, List<BaseStore> stores) {
         this.catalog = catalog;
-        this.base = base;
+        this.stores = stores;
     }
 
     /** Verifies the next slice, if it is due. */
@@ -35,18 +36,26 @@ final class Scrubber {
         if (System.nanoTime() - nextSliceNanos < 0) {
             return;
         }
-        if (baseCursor == null) {
+        if (remainingStores.isEmpty()) {
             catalog.getVersion().getFiles().forEach(file -> remainingFiles.add(file.getFile()));
-            baseCursor = new byte[0];
+            remainingStores.addAll(stores);
         }
         long remainingBytes = SLICE_BYTES;
         while (remainingBytes > 0 && !remainingFiles.isEmpty()) {
             remainingBytes -= scrubFile(remainingFiles.getFirst(), remainingBytes);
         }
         if (remainingBytes > 0) {
-            baseCursor = base.scrub(baseCursor, (int) remainingBytes);
+            scrubStore(remainingStores.getFirst(), (int) remainingBytes);
         }
-        nextSliceNanos = System.nanoTime() + (baseCursor == null ? PASS_INTERVAL_NANOS : SLICE_INTERVAL_NANOS);
+        nextSliceNanos = System.nanoTime() + (remainingStores.isEmpty() ? PASS_INTERVAL_NANOS : SLICE_INTERVAL_NANOS);
+    }
+
+    private void scrubStore(BaseStore store, int maxBytes) throws IOException {
+        byte[] nextKey = store.scrub(storeCursor, maxBytes);
+        storeCursor = nextKey == null ? new byte[0] : nextKey;
+        if (nextKey == null) {
+            remainingStores.removeFirst();
+        }
     }
 
     private long scrubFile(MappedFile file, long maxBytes) {

@@ -38,6 +38,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
 
     private final Catalog catalog;
     private final BaseStore base;
+    private final Snapshotter snapshotter;
     private final Sealer sealer;
     private final Appender appender;
     private final Fetcher fetcher;
@@ -48,6 +49,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             Catalog catalog,
             FileDirectory directory,
             BaseStore base,
+            BaseStore snapshots,
             @Nullable RecordIndexer indexer,
             HistoryOptions options,
             long maxTick,
@@ -56,11 +58,13 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         this.base = base;
         this.sealer = new Sealer(catalog, directory, options.maxMemTableBytes(), failureListener);
         this.appender = new Appender(catalog, sealer, indexer, options.maxMemTableBytes(), maxTick);
-        Expirer expirer = new Expirer(catalog, base, options.foldPause());
+        this.snapshotter = new Snapshotter(catalog, snapshots, options.maxMemTableBytes() / 2);
+        Expirer expirer = new Expirer(catalog, base, snapshots, options.foldPause());
         Merger merger = new Merger(catalog, directory);
-        Scrubber scrubber = new Scrubber(catalog, base);
-        this.fetcher = new Fetcher(catalog, base, expirer);
+        Scrubber scrubber = new Scrubber(catalog, List.of(base, snapshots));
+        this.fetcher = new Fetcher(catalog, base, snapshotter, expirer);
         this.workers = List.of(
+                new Worker("history-snapshotter", snapshotter::foldDueRecords, failureListener),
                 new Worker("history-merger", () -> merger.mergeFiles(SMALL_MERGE_BYTES), failureListener),
                 new Worker("history-large-merger", () -> merger.mergeFiles(Long.MAX_VALUE), failureListener),
                 new Worker(
@@ -108,20 +112,21 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             }
         };
         FileDirectory directory = new FileDirectory(Files.createDirectories(workingDirectory), listener);
-        BaseStore base = new BaseStore(workingDirectory.resolve("history-base"), listener);
+        BaseStore base = new BaseStore(workingDirectory.resolve(BaseStore.BASE_NAME), listener);
+        BaseStore snapshots = new BaseStore(workingDirectory.resolve(Snapshotter.STORE_NAME), listener);
         List<HistoryFile> files = new ArrayList<>();
         Manifest manifest = Manifest.EMPTY;
         try {
             if (checkpointDirectory != null) {
                 manifest = Manifest.read(checkpointDirectory);
                 directory.linkFiles(checkpointDirectory, manifest, files);
-                base.restore(checkpointDirectory, manifest.baseFiles());
-                if (base.getFoldedOffset() < manifest.dataBoundaries()[0]) {
-                    throw new CorruptHistoryException("the base states end at offset " + base.getFoldedOffset()
-                            + ", before the records at " + manifest.dataBoundaries()[0]);
-                }
+                base.restore(checkpointDirectory, BaseStore.BASE_NAME, manifest.baseFiles());
+                base.requireFoldedOffset(manifest.dataBoundaries()[0]);
+                Snapshotter.restoreStore(snapshots, checkpointDirectory, manifest.baseFiles());
+                snapshots.requireFoldedOffset(manifest.dataBoundaries()[0]);
             }
         } catch (IOException | RuntimeException error) {
+            snapshots.close();
             closeFiles(base, files);
             throw new IOException("cannot open the history in " + checkpointDirectory + ": " + error, error);
         }
@@ -129,7 +134,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         Catalog catalog = new Catalog(manifest, files, new MemTable(manifest.getEndOffset(), 0));
         RecordIndexer indexer = options.indexesEnabled() ? new RecordIndexer(topology) : null;
         SegmentHistory history =
-                new SegmentHistory(catalog, directory, base, indexer, options, manifest.maxTick(), listener);
+                new SegmentHistory(catalog, directory, base, snapshots, indexer, options, manifest.maxTick(), listener);
         history.sealer.start();
         history.workers.forEach(Worker::start);
         return history;
@@ -143,8 +148,17 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     /** Captures the history without I/O. Merges of newer files, and further expiry, wait until it is written. */
     public HistoryCheckpoint captureCheckpoint() {
         catalog.pinOffsets();
+        snapshotter.pinOffset();
         appender.freezeMemTable();
-        return new HistoryCheckpoint(catalog, sealer, base, appender.getMaxTick());
+        return new HistoryCheckpoint(catalog, sealer, base, snapshotter, appender.getMaxTick());
+    }
+
+    /** Returns once the snapshots lag by less than their interval. It is for writers that outrun the background. */
+    public void awaitSnapshots() throws IOException {
+        boolean folded = true;
+        while (folded) {
+            folded = snapshotter.foldDueRecords();
+        }
     }
 
     /** Returns why new appends should be refused: the disk lags or fails. It returns to null by itself. */
@@ -152,9 +166,11 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         return sealer.getProblem();
     }
 
-    /** Returns the size of the sealed files and the base states, without I/O. */
+    /** Returns the size of the sealed files, the base states and the snapshots, without I/O. */
     public long getDiskBytes() {
-        return MergePolicy.sumBytes(catalog.getVersion().getFiles()) + base.getDiskBytes();
+        return MergePolicy.sumBytes(catalog.getVersion().getFiles())
+                + base.getDiskBytes()
+                + snapshotter.getStore().getDiskBytes();
     }
 
     /** Returns the bytes of records that are only in memory, so that {@link #getDiskBytes} does not count them yet. */
@@ -243,6 +259,15 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         }
     }
 
+    @Override
+    public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
+        try {
+            return fetcher.fetchLatest(shardId, afterPosition, cursor, maxBytes);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
     /** Stops the threads and unmaps the files. Reads that are still running may throw {@link IllegalStateException}. */
     @Override
     public void close() {
@@ -250,6 +275,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             closed = true;
             sealer.close();
             workers.forEach(Worker::close);
+            snapshotter.getStore().close();
             closeFiles(base, catalog.getVersion().getFiles());
         }
     }

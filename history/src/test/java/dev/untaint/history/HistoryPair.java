@@ -105,7 +105,7 @@ final class HistoryPair implements AutoCloseable {
         }
     }
 
-    private static Map<String, String> formatStore(InMemoryStore store) {
+    static Map<String, String> formatStore(InMemoryStore store) {
         Map<String, String> entries = new TreeMap<>(Map.of("position", Long.toString(store.getAppliedPosition())));
         HexFormat hex = HexFormat.of();
         store.scan(new byte[0], (key, value) -> entries.put(hex.formatHex(key), hex.formatHex(value)) == null);
@@ -218,7 +218,8 @@ final class HistoryPair implements AutoCloseable {
     void assertEqualStores() {
         for (ShardInfo shard : RandomRecords.SHARDS) {
             assertThat(rebuildStore(actual, shard.id(), 1 + random.nextInt(20_000)))
-                    .isEqualTo(rebuildStore(model, shard.id(), 200_000));
+                    .isEqualTo(rebuildStore(model, shard.id(), 200_000))
+                    .isEqualTo(formatStore(new StoreRebuild(actual, shard.id(), 20_000).finish()));
         }
     }
 

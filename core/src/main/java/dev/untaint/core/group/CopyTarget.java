@@ -121,7 +121,8 @@ final class CopyTarget {
                 layout.getTransfer().id(), copy.cursor().basePosition());
         fetching = true;
         term.submitRead(
-                () -> history.fetch(copy.streamId(), fetch.afterPosition(), null, CopyReader.PAGE_BYTES),
+                () -> history.fetchLatest(
+                        copy.streamId(), fetch.afterPosition(), fetch.baseCursor(), CopyReader.PAGE_BYTES),
                 page -> {
                     fetching = false;
                     if (page instanceof StreamPage.Records records

@@ -46,4 +46,9 @@ public abstract class ForwardingHistory implements History {
     public StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
         return delegate.fetch(shardId, afterPosition, baseCursor, maxBytes);
     }
+
+    @Override
+    public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
+        return delegate.fetchLatest(shardId, afterPosition, cursor, maxBytes);
+    }
 }

@@ -44,4 +44,14 @@ public interface History {
 
     /** Returns about {@code maxBytes} of the stream after {@code afterPosition}, or of its base state. */
     StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes);
+
+    /**
+     * Like {@link #fetch}, but takes the shortest way to the stream's end: an empty store, or one that is far behind, gets
+     * a recent snapshot instead of the records before it. Each page of the snapshot may have another position.
+     *
+     * @param cursor the first key of a page of the snapshot, such as {@link StreamPage.Base#nextCursor}
+     */
+    default StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
+        return fetch(shardId, afterPosition, cursor, maxBytes);
+    }
 }

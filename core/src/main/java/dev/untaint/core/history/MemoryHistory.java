@@ -24,12 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A history on the heap, for tests and the simulator. Thread-safe; visitors run without the lock. A record's offset is
- * its index. Expired records stay in memory, and each fetch folds them into a base state anew.
+ * its index. Expired records stay in memory, and each fetch folds its base state or snapshot anew.
  */
 public final class MemoryHistory implements HistoryWriter {
     private record Entry(int shardId, long position, byte[] bytes, boolean write, long maxTimeMillis) {}
 
     private record Term(int indexOrdinal, long value) {}
+
+    private static final int SNAPSHOT_INTERVAL = 16;
+    private static final int MAX_LAG_POSITIONS = 1_000;
 
     private final Supplier<Topology> topology;
     private final RecordIndexer indexer;
@@ -117,13 +120,9 @@ public final class MemoryHistory implements HistoryWriter {
 
     @Override
     public synchronized StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
-        InMemoryStore base = foldExpiredRecords(shardId);
+        InMemoryStore base = foldRecords(shardId, startOffset);
         if (baseCursor != null || afterPosition < base.getAppliedPosition()) {
-            BasePageBuilder basePage = new BasePageBuilder(maxBytes);
-            byte[] firstKey = baseCursor == null ? new byte[0] : baseCursor;
-            base.scan(
-                    new byte[0], (key, value) -> Arrays.compareUnsigned(key, firstKey) < 0 || basePage.add(key, value));
-            return basePage.build(base.getAppliedPosition());
+            return readPage(base, baseCursor, maxBytes);
         }
         RecordPageBuilder page = new RecordPageBuilder(maxBytes);
         for (int offset = startOffset; offset < entries.size() && !page.isFull(); offset++) {
@@ -135,9 +134,30 @@ public final class MemoryHistory implements HistoryWriter {
         return page.build(Math.max(afterPosition, endPositions.get(shardId)));
     }
 
-    private InMemoryStore foldExpiredRecords(int shardId) {
+    @Override
+    public synchronized StreamPage fetchLatest(
+            int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
+        boolean mayNeedSnapshot = afterPosition == 0 || endPositions.get(shardId) - afterPosition > MAX_LAG_POSITIONS;
+        if (cursor == null && !mayNeedSnapshot) {
+            return fetch(shardId, afterPosition, null, maxBytes);
+        }
+        InMemoryStore snapshot =
+                foldRecords(shardId, Math.max(startOffset, entries.size() - entries.size() % SNAPSHOT_INTERVAL));
+        return cursor != null || afterPosition < snapshot.getAppliedPosition()
+                ? readPage(snapshot, cursor, maxBytes)
+                : fetch(shardId, afterPosition, null, maxBytes);
+    }
+
+    private static StreamPage readPage(InMemoryStore store, byte @Nullable [] cursor, int maxBytes) {
+        BasePageBuilder page = new BasePageBuilder(maxBytes);
+        byte[] firstKey = cursor == null ? new byte[0] : cursor;
+        store.scan(new byte[0], (key, value) -> Arrays.compareUnsigned(key, firstKey) < 0 || page.add(key, value));
+        return page.build(store.getAppliedPosition());
+    }
+
+    private InMemoryStore foldRecords(int shardId, int endOffset) {
         InMemoryStore base = new InMemoryStore();
-        for (Entry entry : entries.subList(0, startOffset)) {
+        for (Entry entry : entries.subList(0, endOffset)) {
             if (entry.shardId == shardId && entry.write) {
                 List<Mutation> mutations = new ArrayList<>();
                 StoreLayout.forEachMutation(entry.position, StreamRecord.CODEC.decode(entry.bytes), mutations::add);

@@ -58,6 +58,11 @@ public final class OwnedHistory extends ForwardingHistory {
         return super.fetch(streamIdsByShard.getOrDefault(shardId, shardId), afterPosition, baseCursor, maxBytes);
     }
 
+    @Override
+    public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
+        return super.fetchLatest(streamIdsByShard.getOrDefault(shardId, shardId), afterPosition, cursor, maxBytes);
+    }
+
     private boolean isOriginal(int streamId) {
         return streamId < NodeIds.MAX_SHARDS && (streamsById.isEmpty() || !streamsById.containsKey(streamId));
     }

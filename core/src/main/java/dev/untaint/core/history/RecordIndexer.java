@@ -26,10 +26,23 @@ public final class RecordIndexer {
         this.topology = topology;
     }
 
+    /** Returns what {@link #isWrite()} would after {@link #listTerms}. This moves the record's cursor. */
+    public static boolean isWrite(RecordView record) {
+        boolean isWrite = isWriteWithoutOps(record);
+        for (OpCursor op = record.rewindOps(); !isWrite && op.next(); ) {
+            isWrite = !op.getKind().isRead();
+        }
+        return isWrite;
+    }
+
+    private static boolean isWriteWithoutOps(RecordView record) {
+        return !record.isQueryBatch() && (!record.isStep() || record.isChildMarker());
+    }
+
     /** Replaces the list with the terms of {@code record}. A term may be listed more than once. */
     public void listTerms(int shardId, RecordView record) {
         termCount = 0;
-        write = !record.isQueryBatch() && (!record.isStep() || record.isChildMarker());
+        write = isWriteWithoutOps(record);
         maxId = record.getRequestId();
         if (record.isStep()) {
             addTerm(Index.REQUEST, Terms.ofRequest(record.getRequestId()));

@@ -11,8 +11,8 @@ public sealed interface StreamPage {
     record Records(long[] positions, List<byte[]> records, long lastPosition) implements StreamPage {}
 
     /**
-     * Entries of the store as it was at {@code basePosition}, in key order. If pages differ in their basePosition, the
-     * shard starts again.
+     * Entries of the store as it was at {@code basePosition}, in key order. If pages differ in their basePosition,
+     * the store is right once it has replayed the records from the lowest to the highest, since no record reads it.
      *
      * @param nextCursor absent on the last page
      */

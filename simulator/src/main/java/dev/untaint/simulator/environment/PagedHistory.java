@@ -40,4 +40,9 @@ public final class PagedHistory extends ForwardingHistory implements HistoryWrit
     public StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
         return history.fetch(shardId, afterPosition, baseCursor, PAGE_BYTES);
     }
+
+    @Override
+    public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
+        return history.fetchLatest(shardId, afterPosition, cursor, PAGE_BYTES);
+    }
 }
