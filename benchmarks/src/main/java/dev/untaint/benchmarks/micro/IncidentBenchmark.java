@@ -15,7 +15,7 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
-import dev.untaint.core.trace.TraceJob;
+import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.launcher.ClusterLayout;
 import java.io.IOException;

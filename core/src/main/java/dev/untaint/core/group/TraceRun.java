@@ -11,7 +11,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.trace.TraceJob;
+import dev.untaint.core.trace.closure.TraceJob;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.trace.collection.RequestSet;
+
 /** A set of request ids or effect ids that counts against a report's memory. Threads may read while none writes. */
 public final class BudgetedIdSet implements AutoCloseable {
     private static final int IDS_PER_CHECK = 256;

@@ -8,6 +8,9 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.closure.TraceJob;
+import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 

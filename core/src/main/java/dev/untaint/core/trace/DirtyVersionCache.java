@@ -1,5 +1,8 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.field.FieldTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

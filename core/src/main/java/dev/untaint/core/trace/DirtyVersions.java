@@ -2,6 +2,7 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.trace.fold.FoldState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -10,6 +10,8 @@ import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;

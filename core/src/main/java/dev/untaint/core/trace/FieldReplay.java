@@ -1,5 +1,11 @@
 package dev.untaint.core.trace;
 
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.read.EventLoader;
+import dev.untaint.core.trace.read.FieldName;
+import dev.untaint.core.trace.read.LargeRecordCache;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**

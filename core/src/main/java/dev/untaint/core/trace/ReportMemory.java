@@ -1,6 +1,7 @@
 package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.trace.closure.Refusals;
 
 /** One report's part of a node's {@link MemoryBudget}. Closing it releases all its allocations. Thread-safe. */
 public final class ReportMemory implements AutoCloseable {

@@ -3,6 +3,7 @@ package dev.untaint.core.trace;
 import dev.untaint.core.cluster.Background;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.closure.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -6,6 +6,7 @@ import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.trace.read.LargeRecordCache;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;

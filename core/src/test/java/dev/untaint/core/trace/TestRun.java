@@ -11,6 +11,8 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.trace.closure.TraceJob;
+import dev.untaint.core.trace.closure.TraceOutput;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

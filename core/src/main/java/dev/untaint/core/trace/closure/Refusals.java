@@ -1,0 +1,59 @@
+package dev.untaint.core.trace.closure;
+
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.record.Ids;
+import java.time.Instant;
+import java.util.Arrays;
+
+/** Explains why a repair is impossible. Each method returns an empty string if it is possible. */
+public final class Refusals {
+    private static final int MEBIBYTE_SHIFT = 20;
+
+    private Refusals() {}
+
+    public static String checkSelector(TraceJob job) {
+        if (job.selector().getSearchStartMillis() >= job.coveredFromMillis() || job.coveredFromMillis() == 0) {
+            return "";
+        }
+        return "the selector reaches back past retention" + describeCoverage(job)
+                + "; set `from` to that time or later";
+    }
+
+    /** The result holds only if the round is complete: see {@link RetentionCheck}. */
+    public static String checkRetention(TraceJob job, RetentionCheck retention) {
+        long requestId = retention.findUncoveredId();
+        if (requestId == Ids.NONE) {
+            return "";
+        }
+        boolean isNamed = Arrays.binarySearch(job.selector().listNamedIds(), requestId) >= 0;
+        return (isNamed ? "the selector names request " : "the closure has request ") + Ids.formatRequestId(requestId)
+                + ", which is past retention" + describeCoverage(job);
+    }
+
+    public static String checkClosure(TraceJob job, Members members) {
+        if (members.getCount() > job.maxMembers()) {
+            return "the closure exceeds the maximum closure size of " + job.maxMembers() + " requests";
+        }
+        return "";
+    }
+
+    public static String checkMemory(Members members, long allocatedBytes, long otherBytes, long maxBytes) {
+        if (allocatedBytes + otherBytes <= maxBytes) {
+            return "";
+        }
+        return "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT) + " MiB after "
+                + members.getCount() + " requests" + describeRemedy(allocatedBytes, otherBytes, maxBytes);
+    }
+
+    public static String describeRemedy(long allocatedBytes, long otherBytes, long maxBytes) {
+        return allocatedBytes > maxBytes
+                ? "; give the log nodes more heap, or narrow the selector"
+                : "; " + MemoryBudget.CONTENTION_TEXT
+                        + Math.ceilDiv(otherBytes, 1 << MEBIBYTE_SHIFT)
+                        + " MiB of it, so try again when they have ended, or give the log nodes more heap";
+    }
+
+    private static String describeCoverage(TraceJob job) {
+        return ": the oldest time that the history covers is " + Instant.ofEpochMilli(job.coveredFromMillis());
+    }
+}

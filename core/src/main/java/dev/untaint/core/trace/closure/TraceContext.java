@@ -1,0 +1,56 @@
+package dev.untaint.core.trace.closure;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.fold.RemovalLookup;
+
+/** What all parts of one tracer share. Only the tracer's thread changes it, between parallel phases. */
+public final class TraceContext implements RemovalLookup {
+    public final TraceJob job;
+    public final History history;
+    public final Topology topology;
+    public final EarlierClosures earlierClosures;
+    public final Members members = new Members();
+    /** Lookups end here. The records from here to the input's endOffset are the tail, which has not been scanned. */
+    public long endOffset;
+
+    private final long[] serviceHashes;
+
+    public TraceContext(TraceJob job, History history, Topology topology) {
+        this.job = job;
+        this.history = history;
+        this.topology = topology;
+        earlierClosures = new EarlierClosures(job.earlierClosures());
+        serviceHashes = new long
+                [topology.getShards().stream().mapToInt(ShardInfo::id).max().orElse(0) + 1];
+        for (ShardInfo shard : topology.getShards()) {
+            serviceHashes[shard.id()] = Terms.hashService(shard.service());
+        }
+    }
+
+    /** Returns the hash that identifies the shard's service, or 0 for a shard that is newer than the topology. */
+    public long getServiceHash(int shardId) {
+        return shardId < serviceHashes.length ? serviceHashes[shardId] : 0;
+    }
+
+    @Override
+    public int findRemovalEpoch(long requestId, long offset) {
+        return members.contains(requestId)
+                ? FoldState.CURRENT_EPOCH
+                : earlierClosures.findRemovalEpoch(requestId, offset);
+    }
+
+    /** Returns the cause with which the child request of {@code sender} joins. */
+    public long getChildCause(RequestInfo sender, long childId) {
+        return matchesChild(sender, childId) ? MemberBatch.MARKED : sender.id();
+    }
+
+    public boolean matchesChild(RequestInfo sender, long childId) {
+        return job.marks(sender.createChild(childId));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.untaint.core.trace.closure;
+
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.Selector;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a tracer computes.
+ *
+ * @param earlierClosures the committed repairs, in epoch order
+ * @param coveredFromMillis this group's records from before this time may have expired; 0 if none has
+ * @param retainedFromMillis the time from which all groups were told to keep their records
+ * @param frozen the closure is final and arrives as input, so the tracer computes its compensations and effects only
+ * @param scope present for a run of containments; it then decides which requests are marked
+ */
+public record TraceJob(
+        Selector selector,
+        int epoch,
+        List<Closure> earlierClosures,
+        long coveredFromMillis,
+        long retainedFromMillis,
+        long maxMembers,
+        boolean frozen,
+        @Nullable ContainmentScope scope) {
+
+    /** Creates a job for groups that all have the same {@code coveredFromMillis}. */
+    public TraceJob(
+            Selector selector,
+            int epoch,
+            List<Closure> earlierClosures,
+            long coveredFromMillis,
+            long maxMembers,
+            boolean frozen) {
+        this(selector, epoch, earlierClosures, coveredFromMillis, coveredFromMillis, maxMembers, frozen, null);
+    }
+
+    public boolean marks(RequestInfo request) {
+        return scope != null ? scope.marks(request) : selector.matches(request);
+    }
+
+    /** Returns the principals of which a marked request has one, or an empty list if it may have any. */
+    public List<String> listPrincipals() {
+        return scope != null
+                ? scope.listPrincipals()
+                : Stream.ofNullable(selector.principal()).toList();
+    }
+}

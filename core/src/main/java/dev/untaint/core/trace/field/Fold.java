@@ -1,0 +1,230 @@
+package dev.untaint.core.trace.field;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.trace.closure.Candidates;
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.read.EventLoader;
+import dev.untaint.core.trace.read.FieldName;
+import dev.untaint.core.trace.read.KeyScans;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
+/**
+ * Folds timelines, and accepts the requests that observe a difference as members. A fold is suspended at an observation
+ * after the horizon, so that members join in about time order, and when the budget of the phase is used. One thread
+ * uses it at a time.
+ */
+public final class Fold {
+    /** The result of a fold that is not suspended. */
+    static final long COMPLETE = -1;
+    /** A horizon that accepts nothing. */
+    static final long NO_HORIZON = -1;
+
+    private static final int MIN_PAGE_RECORDS = 8;
+    private static final int MAX_PAGE_RECORDS = 1024;
+    /** A timeline with this many records is loaded by all threads. */
+    private static final int PARALLEL_LOAD_RECORDS = 8 * MAX_PAGE_RECORDS;
+    /** One unit of work is a lookup or a record read, or this many events or blocks in memory. */
+    private static final int EVENTS_PER_UNIT = 16;
+
+    /** Loading this much counts as a unit too, which bounds the memory that a phase adds. */
+    private static final int BYTES_PER_UNIT = 256;
+
+    final Candidates candidates = new Candidates();
+    public final EventLoader loader;
+    final KeyScans keyScans;
+
+    private final TraceContext context;
+    private final LongArrayList offsets = new LongArrayList();
+    private LongOpenHashSet acceptedIds = new LongOpenHashSet(0);
+    private long horizonOffset;
+    private long scanHorizonOffset;
+    private int maxAcceptedCount;
+    private long eventCount;
+    private long maxWork;
+    private boolean needsParallelLoad;
+    private int keyRow;
+
+    Fold(TraceContext context) {
+        this.context = context;
+        this.loader = new EventLoader(context);
+        this.keyScans = new KeyScans(context, loader);
+    }
+
+    /** Starts a phase. The candidates of the last one must have become members. */
+    void startPhase(long horizon, int maxAccepted, long maxWorkUnits) {
+        horizonOffset = horizon;
+        maxAcceptedCount = maxAccepted;
+        maxWork = maxWorkUnits;
+        eventCount = 0;
+        acceptedIds = acceptedIds.isEmpty() ? acceptedIds : new LongOpenHashSet(0);
+    }
+
+    long getWork() {
+        return eventCount / EVENTS_PER_UNIT;
+    }
+
+    void addWork(long units) {
+        eventCount += units * EVENTS_PER_UNIT;
+    }
+
+    boolean hasBudget() {
+        return getWork() < maxWork && candidates.size() < maxAcceptedCount;
+    }
+
+    /** Returns whether the last fold was suspended before a gap that is too large for one thread. */
+    boolean needsParallelLoad() {
+        return needsParallelLoad;
+    }
+
+    /**
+     * Continues the fold of {@code timeline} to the end offset, or until it is untainted after {@code lastTaintOffset}.
+     *
+     * @param acceptsAllScans ignores the horizon for get_alls, which would otherwise suspend every field of the key
+     * @param stopsAtHorizon suspends before any block after the horizon, whose members are probably not known yet
+     * @return {@link #COMPLETE}, or the offset at which the fold is suspended
+     */
+    public long advance(
+            Timeline timeline,
+            int timelineKeyRow,
+            long lastTaintOffset,
+            boolean acceptsAllScans,
+            boolean stopsAtHorizon) {
+        keyRow = timelineKeyRow;
+        scanHorizonOffset = acceptsAllScans && horizonOffset != NO_HORIZON ? Long.MAX_VALUE : horizonOffset;
+        needsParallelLoad = false;
+        int pageCount = 0;
+        addWork(1);
+        while (true) {
+            long offset = timeline.getResumeOffset();
+            FoldState state = timeline.getResumeState();
+            if (offset >= context.endOffset || (offset > lastTaintOffset && !state.isTainted())) {
+                return COMPLETE;
+            }
+            if (stopsAtHorizon && offset > horizonOffset) {
+                return offset;
+            }
+            long gapEndOffset = timeline.getGapEndOffset(context.endOffset);
+            if (offset < gapEndOffset) {
+                needsParallelLoad = pageCount > 0
+                        && loader.largeRecords.isWindowEmpty()
+                        && timeline.getRecordCount() >= PARALLEL_LOAD_RECORDS
+                        && timeline.getAllocatedBytes() < timeline.getRecordCount() * BYTES_PER_UNIT;
+                if (needsParallelLoad || (pageCount > 0 && (!hasBudget() || loader.largeRecords.isWindowFull()))) {
+                    return offset;
+                }
+                int pageRecords = Math.clamp(timeline.getRecordCount() * 3, MIN_PAGE_RECORDS, MAX_PAGE_RECORDS);
+                long previousBytes = timeline.getAllocatedBytes();
+                timeline.load(
+                        loader, offsets, loader.findOffsets(timeline.name, offset, gapEndOffset, pageRecords, offsets));
+                addWork(offsets.size() + 1 + (timeline.getAllocatedBytes() - previousBytes) / BYTES_PER_UNIT);
+                pageCount++;
+                continue;
+            }
+            EventBlock block = timeline.blocks.get(timeline.resumeIndex);
+            if (!reuseBlock(timeline.name, block, state)) {
+                if (block.isEvicted()) {
+                    timeline.discardBlock(timeline.resumeIndex);
+                    continue;
+                }
+                long suspendedOffset = foldBlock(timeline.name, block, state);
+                if (suspendedOffset != COMPLETE) {
+                    return suspendedOffset;
+                }
+            }
+            timeline.resumeIndex++;
+        }
+    }
+
+    /** Updates the exit of an unchanged block in constant time, if that is possible. */
+    private boolean reuseBlock(FieldName name, EventBlock block, FoldState entry) {
+        eventCount++;
+        if (block.exit == null || block.entry == null) {
+            return false;
+        }
+        if (block.entry.isEquivalent(entry)) {
+            return true;
+        }
+        if (!entry.isInitialized() || !entry.isSameWithoutMembers(block.entry)) {
+            return false;
+        }
+        FoldState exit = block.getSummary().apply(entry, block.exit);
+        if (exit == null
+                || (!context.job.frozen() && keyScans.findNext(keyRow, name, block.fromOffset) < block.toOffset)) {
+            return false;
+        }
+        block.entry = entry;
+        block.exit = exit;
+        return true;
+    }
+
+    private long foldBlock(FieldName name, EventBlock block, FoldState entry) {
+        block.invalidate();
+        block.entry = entry;
+        FoldState state = entry.copy();
+        long gapOffset = block.fromOffset;
+        for (int start = 0, end; start < block.size(); start = end) {
+            end = block.findStepEnd(start);
+            eventCount += end - start;
+            long offset = block.getOffset(start);
+            long suspendedOffset = checkScans(name, gapOffset, offset, state);
+            if (suspendedOffset != COMPLETE) {
+                return suspendedOffset;
+            }
+            if (block.getRemovalEpoch(start) == FoldState.SURVIVES && !checkStep(block, start, end, state)) {
+                return offset;
+            }
+            block.applyStep(start, end, state);
+            gapOffset = offset + 1;
+        }
+        long suspendedOffset = checkScans(name, gapOffset, block.toOffset, state);
+        if (suspendedOffset == COMPLETE) {
+            block.setFolded(state);
+        }
+        return suspendedOffset;
+    }
+
+    /** Removes a surviving step if it observes a difference. Returns false if the fold must be suspended before it. */
+    private boolean checkStep(EventBlock block, int start, int end, FoldState state) {
+        long requestId = block.getRequestId(start);
+        if (!acceptedIds.isEmpty() && acceptedIds.contains(requestId)) {
+            block.removeStep(start);
+        } else if (state.isTainted() && !context.job.frozen() && block.observesDifference(start, end, state)) {
+            if (!context.members.contains(requestId)
+                    && !accept(requestId, block.getOffset(start) <= horizonOffset, state)) {
+                return false;
+            }
+            block.removeStep(start);
+        }
+        return true;
+    }
+
+    /** Checks the get_alls of the steps between two events of the field. */
+    private long checkScans(FieldName name, long fromOffset, long toOffset, FoldState state) {
+        if (context.job.frozen() || !state.isDirty()) {
+            return COMPLETE;
+        }
+        for (long offset; (offset = keyScans.findNext(keyRow, name, fromOffset)) < toOffset; ) {
+            long requestId = keyScans.readSurvivor(name, offset);
+            addWork(2);
+            if (requestId != Ids.NONE
+                    && !acceptedIds.contains(requestId)
+                    && !accept(requestId, offset <= scanHorizonOffset, state)) {
+                return offset;
+            }
+            keyScans.removeLast();
+        }
+        return COMPLETE;
+    }
+
+    private boolean accept(long requestId, boolean isWithinHorizon, FoldState state) {
+        if (!isWithinHorizon || candidates.size() >= maxAcceptedCount) {
+            return false;
+        }
+        acceptedIds.add(requestId);
+        candidates.add(requestId, state.getCause());
+        return true;
+    }
+}

@@ -1,0 +1,277 @@
+package dev.untaint.core.trace.field;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.collection.FieldQueue;
+import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.field.FieldTable.Column;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.read.KeyScans;
+import dev.untaint.core.trace.read.LargeRecordCache;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The tainted fields of the keys with one range of hashes. Partitions share nothing that changes during a phase, so
+ * they run in parallel, each on one thread at a time.
+ *
+ * <p>A field is one of the {@link Counters} for as long as it can be, and else is folded. Most such fields have a few
+ * records, so their timelines are transient, and are loaded again for each fold. A timeline is retained once the reads
+ * for its field exceed {@link #MAX_TRANSIENT_RECORDS}. A field is either in the queue, or its compensation is current
+ * and no surviving step observes a difference in it.
+ */
+public final class Partition implements MemberWrites.Visitor {
+    private static final int MAX_TRANSIENT_RECORDS = 40;
+    /** A symbolic compensation of a larger timeline may need several feed items, so the timeline is retained. */
+    private static final int MAX_TRANSIENT_SYMBOLIC_BYTES = 16 << 10;
+    /** The get_alls of a key with more fields are accepted regardless of the horizon. */
+    private static final int MAX_ORDERED_KEY_FIELDS = 8;
+
+    public final FieldTable table = new FieldTable();
+    public final Fold fold;
+    public final Compensations compensations;
+    final Counters counters;
+    /** Retained timelines that the last phase suspended before a large gap. */
+    final List<Timeline> unloadedTimelines = new ArrayList<>();
+
+    private final TraceContext context;
+    private final FieldQueue queue = new FieldQueue();
+    private final Int2ObjectOpenHashMap<Timeline> timelines = new Int2ObjectOpenHashMap<>();
+    /** By key row: the first get_all in the tail that has not been compared with the key's dirty fields. */
+    private final Int2LongLinkedOpenHashMap uncheckedScans = new Int2LongLinkedOpenHashMap();
+
+    private final LongArrayList prefetchTerms = new LongArrayList();
+    private final LongArrayList prefetchOffsets = new LongArrayList();
+
+    private long timelineBytes;
+    /** The first row that the current call of {@link #addWrites} has added. */
+    private int firstNewRow;
+
+    Partition(TraceContext context) {
+        this.context = context;
+        fold = new Fold(context);
+        compensations = new Compensations(table, queue, timelines);
+        counters = new Counters(context, table, queue, fold, compensations);
+    }
+
+    /** Returns the offset of the first pending work, or {@link FieldQueue#EMPTY}. */
+    public long getFirstOffset() {
+        return uncheckedScans.isEmpty()
+                ? queue.getFirstOffset()
+                : Math.min(queue.getFirstOffset(), uncheckedScans.get(uncheckedScans.firstIntKey()));
+    }
+
+    /**
+     * Registers the writes of members' steps. New fields are folded at once, while their records are in the processor's
+     * cache. Other fields are queued, so that several writes cause one fold.
+     */
+    public void addWrites(List<MemberWrites> buffers, long maxWork) {
+        fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
+        firstNewRow = table.getFieldCount();
+        long stepCount = 0;
+        for (MemberWrites writes : buffers) {
+            stepCount += writes.getStepCount();
+            writes.prefetchRows(table);
+            writes.drain(this);
+        }
+        for (int row = firstNewRow; row < table.getFieldCount(); row++) {
+            if (fold.hasBudget()) {
+                if ((row - firstNewRow) % HistoryReader.PREFETCH_COUNT == 0) {
+                    prefetchLookups(row, Index.KEY);
+                    prefetchLookups(row, Index.FIELD);
+                }
+                if (startsSharedKey(row)) {
+                    fold.loader.shareOffsets(
+                            table.getKeyTerm(table.getKeyRow(row)), table.get(row, Column.START_OFFSET));
+                }
+                foldField(row);
+            } else {
+                queue.add(row, table.get(row, Column.START_OFFSET));
+            }
+        }
+        fold.loader.clearSharedOffsets();
+        fold.loader.reader.clearCache();
+        fold.addWork(stepCount);
+    }
+
+    @Override
+    public int visitKey(long serviceHash, long keyTerm, byte[] key) {
+        return table.findOrAddKey(keyTerm, serviceHash, key);
+    }
+
+    @Override
+    public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
+        int fieldCount = table.getFieldCount();
+        int row = table.findOrAddField(keyRow, fieldTerm, field);
+        long cleanOffset = context.earlierClosures.findCleanOffset(offset);
+        table.set(row, Column.START_OFFSET, Math.min(cleanOffset, table.get(row, Column.START_OFFSET)));
+        table.set(row, Column.LAST_TAINT_OFFSET, Math.max(offset, table.get(row, Column.LAST_TAINT_OFFSET)));
+        if (row == fieldCount) {
+            counters.addField(row, offset, delta);
+        } else if (!counters.addWrite(row, offset, delta) && row < firstNewRow) {
+            Timeline timeline = timelines.get(row);
+            if (timeline != null) {
+                timelineBytes -= timeline.getAllocatedBytes();
+                timeline.removeStep(offset, cleanOffset);
+                timelineBytes += timeline.getAllocatedBytes();
+            }
+            queue.add(row, offset);
+        }
+    }
+
+    /** Folds the fields that are queued up to {@code horizonOffset}, and accepts their readers up to it. */
+    public void sweep(long horizonOffset, int maxAcceptedCount, long maxWork) {
+        fold.startPhase(horizonOffset, maxAcceptedCount, maxWork);
+        while (queue.getFirstOffset() <= horizonOffset
+                && fold.hasBudget()
+                && unloadedTimelines.isEmpty()
+                && counters.unloaded.isEmpty()) {
+            foldField(queue.removeFirst());
+        }
+        while (!uncheckedScans.isEmpty()
+                && uncheckedScans.get(uncheckedScans.firstIntKey()) <= horizonOffset
+                && fold.hasBudget()) {
+            int keyRow = uncheckedScans.firstIntKey();
+            if (checkScans(keyRow, uncheckedScans.get(keyRow))) {
+                uncheckedScans.remove(keyRow);
+            }
+        }
+        fold.loader.reader.clearCache();
+    }
+
+    /** Queues the fields in the tail. A clean field stays clean, unless an earlier repair or its member changed it. */
+    public void addTail(TailAccesses accesses) {
+        table.visitFields(accesses.fields.terms(), (index, row) -> {
+            long offset = accesses.fields.offsets().getLong(index);
+            if (compensations.isDirty(row) || offset < context.earlierClosures.getEndOffset()) {
+                queue.add(row, offset);
+            }
+        });
+        table.visitFields(
+                accesses.compensatedFields.terms(),
+                (index, row) ->
+                        queue.add(row, accesses.compensatedFields.offsets().getLong(index)));
+        if (!context.job.frozen()) {
+            table.visitKeys(
+                    accesses.scannedKeys.terms(),
+                    (index, keyRow) -> uncheckedScans.putIfAbsent(
+                            keyRow, accesses.scannedKeys.offsets().getLong(index)));
+        }
+    }
+
+    void insertBlocks(Timeline timeline, List<EventBlock> blocks, int recordCount) {
+        timelineBytes -= timeline.getAllocatedBytes();
+        timeline.insertBlocks(blocks, recordCount);
+        timelineBytes += timeline.getAllocatedBytes();
+    }
+
+    public void evictEvents() {
+        fold.loader.clearLargeRecords();
+        timelineBytes = 0;
+        for (Timeline timeline : timelines.values()) {
+            timeline.evictEvents();
+            timelineBytes += timeline.getAllocatedBytes();
+        }
+    }
+
+    public long getAllocatedBytes() {
+        return table.getAllocatedBytes()
+                + queue.getAllocatedBytes()
+                + compensations.getAllocatedBytes()
+                + fold.keyScans.getAllocatedBytes()
+                + counters.getAllocatedBytes()
+                + fold.loader.getAllocatedBytes()
+                + timelineBytes;
+    }
+
+    /** Announces the lookups in {@code index} with which the folds of the next new fields will start. */
+    private void prefetchLookups(int fromRow, Index index) {
+        prefetchTerms.clear();
+        prefetchOffsets.clear();
+        for (int row = fromRow; row < Math.min(table.getFieldCount(), fromRow + HistoryReader.PREFETCH_COUNT); row++) {
+            if (index == Index.KEY ? startsSharedKey(row) : !continuesKey(row) && !continuesKey(row + 1)) {
+                prefetchTerms.add(
+                        index == Index.KEY ? table.getKeyTerm(table.getKeyRow(row)) : table.computeFieldTerm(row));
+                prefetchOffsets.add(table.get(row, Column.START_OFFSET));
+            }
+        }
+        if (prefetchTerms.size() > 1) {
+            fold.loader.reader.prefetchTerms(index, prefetchTerms, prefetchOffsets);
+        }
+    }
+
+    /** Returns whether {@code row} is the first of several new fields of one key, which share a lookup. */
+    private boolean startsSharedKey(int row) {
+        return continuesKey(row + 1) && (row == firstNewRow || !continuesKey(row));
+    }
+
+    private boolean continuesKey(int row) {
+        return row > 0 && row < table.getFieldCount() && table.getKeyRow(row) == table.getKeyRow(row - 1);
+    }
+
+    /** Returns whether the fold is complete. Otherwise the field is queued again. */
+    private boolean foldField(int row) {
+        LargeRecordCache largeRecords = fold.loader.largeRecords;
+        largeRecords.startWindow();
+        if (counters.advance(row)) {
+            return !queue.contains(row);
+        }
+        largeRecords.startWindow();
+        Timeline timeline = timelines.get(row);
+        boolean isRetained = timeline != null;
+        if (timeline == null) {
+            timeline = new Timeline(table.getName(row), table.get(row, Column.START_OFFSET));
+        }
+        timelineBytes -= timeline.getAllocatedBytes();
+        int keyRow = table.getKeyRow(row);
+        long suspendedOffset = fold.advance(
+                timeline,
+                keyRow,
+                table.get(row, Column.LAST_TAINT_OFFSET),
+                table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
+                isRetained);
+        boolean awaitsNextWindow = suspendedOffset != Fold.COMPLETE && largeRecords.isWindowFull();
+        if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow)) {
+            timelines.put(row, timeline);
+            isRetained = true;
+        }
+        timelineBytes += isRetained ? timeline.getAllocatedBytes() : 0;
+        if (suspendedOffset == Fold.COMPLETE) {
+            compensations.update(row, timeline, isRetained);
+            return true;
+        }
+        queue.add(row, suspendedOffset);
+        if (fold.needsParallelLoad()) {
+            unloadedTimelines.add(timeline);
+        }
+        return false;
+    }
+
+    private boolean shouldRetain(int row, Timeline timeline) {
+        return table.addReadCount(row, timeline.getRecordCount()) > MAX_TRANSIENT_RECORDS
+                || (timeline.getAllocatedBytes() > MAX_TRANSIENT_SYMBOLIC_BYTES
+                        && timeline.getResumeState().isSymbolic());
+    }
+
+    /**
+     * Folds dirty fields of a key until no get_all from {@code fromOffset} survives, which mostly takes one field.
+     * Queued fields are left to their own folds. Returns false if a fold was suspended, so the check must be repeated.
+     */
+    private boolean checkScans(int keyRow, long fromOffset) {
+        for (int row = table.getLastField(keyRow); row != NameTable.NOT_FOUND; row = table.getPreviousField(row)) {
+            if (compensations.isDirty(row) && !queue.contains(row)) {
+                if (fold.keyScans.findNext(keyRow, table.getName(row), fromOffset) == KeyScans.NONE) {
+                    return true;
+                }
+                if (!foldField(row)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+}

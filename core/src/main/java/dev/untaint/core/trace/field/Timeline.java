@@ -1,0 +1,204 @@
+package dev.untaint.core.trace.field;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.read.EventLoader;
+import dev.untaint.core.trace.read.FieldName;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The loaded history of one field from its first tainted write, as blocks in offset order. Gaps between blocks are
+ * loaded when a fold reaches them. The blocks before {@link #resumeIndex} have no gap and are folded. Not thread-safe.
+ */
+final class Timeline {
+    private static final int MIN_BLOCK_EVENTS = 32;
+    static final int MAX_BLOCK_EVENTS = 4_096;
+
+    final FieldName name;
+    final List<EventBlock> blocks = new ArrayList<>(1);
+    int resumeIndex;
+    /** The field's feed has the surviving operations before this offset, or 0 if it needs a whole compensation. */
+    long sentEndOffset;
+
+    private long startOffset;
+    private long recordCount;
+    private long allocatedBytes;
+
+    Timeline(FieldName name, long startOffset) {
+        this.name = name;
+        this.startOffset = startOffset;
+    }
+
+    /** Skips the member's step at {@code offset}, and extends the timeline back to {@code cleanOffset}. */
+    void removeStep(long offset, long cleanOffset) {
+        if (cleanOffset < startOffset) {
+            startOffset = cleanOffset;
+            resumeIndex = 0;
+        }
+        sentEndOffset = offset < sentEndOffset ? 0 : sentEndOffset;
+        int blockIndex = findBlock(offset);
+        if (blockIndex < blocks.size() && blocks.get(blockIndex).fromOffset <= offset) {
+            EventBlock block = blocks.get(blockIndex);
+            int index = block.findIndex(offset);
+            if (block.isEvicted()) {
+                discardBlock(blockIndex);
+            } else if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
+                block.removeStep(index);
+                resumeIndex = Math.min(resumeIndex, blockIndex);
+            }
+        }
+    }
+
+    /** Frees the events of the folded blocks but the last, which the tail of the history extends. */
+    void evictEvents() {
+        for (int index = 0; index < resumeIndex - 1; index++) {
+            EventBlock block = blocks.get(index);
+            if (!block.isEvicted()) {
+                blocks.set(index, block.createEvictedCopy());
+                allocatedBytes += blocks.get(index).getAllocatedBytes() - block.getAllocatedBytes();
+            }
+        }
+    }
+
+    /** Replaces a block with a gap. */
+    void discardBlock(int blockIndex) {
+        allocatedBytes -= blocks.remove(blockIndex).getAllocatedBytes();
+        resumeIndex = Math.min(resumeIndex, blockIndex);
+    }
+
+    /** Returns the offset up to which the timeline is folded. */
+    long getResumeOffset() {
+        return resumeIndex == 0 ? startOffset : blocks.get(resumeIndex - 1).toOffset;
+    }
+
+    /** Returns the state at {@link #getResumeOffset}, which the caller must not change. */
+    FoldState getResumeState() {
+        return resumeIndex == 0 ? new FoldState() : Objects.requireNonNull(blocks.get(resumeIndex - 1).exit);
+    }
+
+    /** Returns where the gap after the resume offset ends. If there is none, that is the resume offset. */
+    long getGapEndOffset(long endOffset) {
+        return resumeIndex < blocks.size() ? blocks.get(resumeIndex).fromOffset : endOffset;
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /**
+     * Loads the records at {@code offsets}, which are all those from the resume offset to {@code toOffset}. It stops
+     * after a block with large values, so that a phase stays within the memory budget, and after a full window.
+     */
+    void load(EventLoader loader, LongArrayList offsets, long toOffset) {
+        int blockEvents = Math.clamp(recordCount / MIN_BLOCK_EVENTS, MIN_BLOCK_EVENTS, MAX_BLOCK_EVENTS);
+        int blockIndex = resumeIndex;
+        EventBlock block;
+        if (resumeIndex > 0 && hasRoom(blocks.get(resumeIndex - 1), blockEvents, offsets.size())) {
+            block = blocks.get(--resumeIndex);
+            allocatedBytes -= block.getAllocatedBytes();
+            block.invalidate();
+        } else {
+            block = new EventBlock(getResumeOffset(), Math.min(offsets.size(), blockEvents));
+            blocks.add(blockIndex++, block);
+        }
+        for (int index = 0; index < offsets.size(); ) {
+            long offset = offsets.getLong(index);
+            if (block.isOversized() || (index > 0 && loader.largeRecords.isWindowFull())) {
+                closeBlock(block, offset);
+                recordCount += index;
+                return;
+            }
+            if (block.size() >= blockEvents) {
+                closeBlock(block, offset);
+                block = new EventBlock(offset, Math.min(offsets.size() - index, blockEvents));
+                blocks.add(blockIndex++, block);
+            }
+            int toIndex = Math.min(offsets.size(), index + blockEvents - block.size());
+            index = loader.loadRecords(name, offsets, index, toIndex, block);
+        }
+        closeBlock(block, toOffset);
+        recordCount += offsets.size();
+    }
+
+    /** Inserts consecutive blocks that start at the resume offset. */
+    void insertBlocks(List<EventBlock> loadedBlocks, int loadedRecordCount) {
+        blocks.addAll(resumeIndex, loadedBlocks);
+        loadedBlocks.forEach(block -> allocatedBytes += block.getAllocatedBytes());
+        recordCount += loadedRecordCount;
+    }
+
+    /** Returns the shard of the last record. Like the methods that follow, it requires a complete fold. */
+    int getShardId() {
+        int index = blocks.size() - 1;
+        while (blocks.get(index).lastShardId == EventBlock.NO_SHARD) {
+            index--;
+        }
+        return blocks.get(index).lastShardId;
+    }
+
+    /** Returns the position of the last write or compensation, or 0 if the field is absent. */
+    long getVersion() {
+        int index = blocks.size() - 1;
+        while (blocks.get(index).lastWritePosition == 0) {
+            index--;
+        }
+        return getResumeState().getReal() instanceof Value.Absent ? 0 : blocks.get(index).lastWritePosition;
+    }
+
+    /**
+     * Adds the surviving operations from {@code fromOffset}, in whole steps, until they have about {@code maxBytes}.
+     *
+     * @return the offset at which to continue, which is the resume offset if none is left
+     */
+    long collectOperations(long fromOffset, long maxBytes, List<FeedItem.OperationCall> operations) {
+        long byteCount = 0;
+        long lastOffset = -1;
+        for (int blockIndex = findBlock(fromOffset); blockIndex < blocks.size(); blockIndex++) {
+            EventBlock block = blocks.get(blockIndex);
+            for (int index = block.findIndex(fromOffset); index < block.size(); index++) {
+                if (block.isSurvivingOperation(index)) {
+                    if (byteCount >= maxBytes && block.getOffset(index) != lastOffset) {
+                        return block.getOffset(index);
+                    }
+                    lastOffset = block.getOffset(index);
+                    operations.add(block.getOperationCall(index));
+                    byteCount += EventBlock.getValueBytes(operations.getLast().argument());
+                }
+            }
+        }
+        return getResumeOffset();
+    }
+
+    private static boolean hasRoom(EventBlock block, int blockEvents, int recordCount) {
+        return !block.isEvicted() && (recordCount == 0 || (block.size() < blockEvents && !block.isOversized()));
+    }
+
+    private void closeBlock(EventBlock block, long toOffset) {
+        block.toOffset = toOffset;
+        allocatedBytes += block.getAllocatedBytes();
+    }
+
+    /** Returns the index of the first block that ends after {@code offset}, or the block count. */
+    private int findBlock(long offset) {
+        int low = 0;
+        int high = blocks.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (blocks.get(middle).toOffset <= offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,125 @@
+package dev.untaint.core.trace.fold;
+
+import dev.untaint.core.record.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field that has only adds and at_leasts since its first tainted write, in constant memory and without a fold.
+ *
+ * <p>At any point, the clean value is the real one minus some of the members' deltas. So it is at most the sum of their
+ * positive deltas below the lowest real value, and at most the sum of their negative ones above the highest. If no
+ * threshold lies in between, no surviving step observes a difference, and the clean value at the end is the real one
+ * minus all those deltas. Otherwise the field needs a {@code Timeline}. Not thread-safe.
+ */
+public final class Counter {
+    /** An estimate, with the summary and the entry in a map. */
+    public static final int ALLOCATED_BYTES = 240;
+
+    /** Offsets whose records the summary lacks. */
+    public record Gap(long fromOffset, long toOffset) {}
+
+    /** The records from the start of a gap to {@code toOffset}. */
+    public record Page(long toOffset, int recordCount) {}
+
+    public final CounterSummary summary = new CounterSummary();
+
+    /** Disjoint ranges between fromOffset and toOffset, with the first one last. */
+    private final List<Gap> gaps = new ArrayList<>(1);
+
+    private long fromOffset;
+    private long toOffset;
+    private long recordCount;
+    private long removedCount;
+    private long removedIncrease;
+    private long removedDecrease;
+
+    public Counter(long offset) {
+        fromOffset = offset;
+        toOffset = offset;
+    }
+
+    /** Leaves out a member's add, once. {@code delta} is small, and {@link #isUnobserved} held before. */
+    public void removeAdd(long delta) {
+        removedCount++;
+        removedIncrease += Math.max(0, delta);
+        removedDecrease += Math.max(0, -delta);
+    }
+
+    /** Returns whether no record so far can observe a difference. Once false, it stays false. */
+    public boolean isUnobserved() {
+        return summary.isCounter
+                && CounterSummary.isSmall(removedIncrease + removedDecrease)
+                && summary.keepsResults(removedIncrease, removedDecrease);
+    }
+
+    public long getFromOffset() {
+        return fromOffset;
+    }
+
+    public long getRecordCount() {
+        return recordCount;
+    }
+
+    /** Adds gaps for what the counter lacks of a range. Returns false if it has all of it. */
+    public boolean extend(long startOffset, long endOffset) {
+        boolean grows = startOffset < fromOffset || endOffset > toOffset;
+        if (endOffset > toOffset) {
+            gaps.addFirst(new Gap(toOffset, endOffset));
+            toOffset = endOffset;
+        }
+        if (startOffset < fromOffset) {
+            boolean joins = !gaps.isEmpty() && gaps.getLast().fromOffset == fromOffset;
+            gaps.addLast(new Gap(startOffset, joins ? gaps.removeLast().toOffset : fromOffset));
+            fromOffset = startOffset;
+        }
+        return grows;
+    }
+
+    public boolean hasGaps() {
+        return !gaps.isEmpty();
+    }
+
+    /** Requires a gap. */
+    public long getFirstGapOffset() {
+        return gaps.getLast().fromOffset;
+    }
+
+    /** Removes the first gap. The caller passes it to {@link #returnGap}. */
+    public Gap takeGap() {
+        return gaps.removeLast();
+    }
+
+    /** Removes the first {@code count} gaps, after halving the widest while there are fewer. */
+    public List<Gap> takeGaps(int count) {
+        while (gaps.size() < count) {
+            Gap widest = Collections.max(gaps, Comparator.comparingLong(gap -> gap.toOffset - gap.fromOffset));
+            long middleOffset = (widest.fromOffset + widest.toOffset) >>> 1;
+            int index = gaps.indexOf(widest);
+            gaps.set(index, new Gap(widest.fromOffset, middleOffset));
+            gaps.add(index, new Gap(middleOffset, widest.toOffset));
+        }
+        return Stream.generate(this::takeGap).limit(count).toList();
+    }
+
+    /** Notes that the summary has a {@code page} of {@code gap}. Of several gaps, return the last one first. */
+    public void returnGap(Gap gap, Page page) {
+        recordCount += page.recordCount;
+        if (page.toOffset < gap.toOffset) {
+            gaps.addLast(new Gap(page.toOffset, gap.toOffset));
+        }
+    }
+
+    /** Returns the clean value at the end, or null if it is the real one. There must be no gap. */
+    public @Nullable Value findCleanValue() {
+        if (summary.wasAbsent && summary.addCount == removedCount) {
+            return Value.ABSENT;
+        }
+        long removedSum = removedIncrease - removedDecrease;
+        return removedSum == 0 ? null : new Value.Int(summary.lastValue - removedSum);
+    }
+}

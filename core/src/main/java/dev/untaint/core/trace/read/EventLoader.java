@@ -1,0 +1,203 @@
+package dev.untaint.core.trace.read;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.record.OpCursor;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.fold.Counter;
+import dev.untaint.core.trace.fold.CounterSummary;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.fold.RecordHeader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the operations on a field from the history into {@link EventBlock}s. One thread uses it at a time. */
+public final class EventLoader {
+    private static final int MAX_SHARED_OFFSETS = 4;
+
+    /** Its cache is outside the memory budget, so a task clears it when it ends. */
+    public final HistoryReader reader;
+
+    public final LargeRecordCache largeRecords;
+
+    /** The sum of what was loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
+    int touchedSum;
+
+    private final TraceContext context;
+
+    /** If not empty, all records of the key with sharedKeyTerm, from the first of them to the end offset. */
+    private final LongArrayList sharedOffsets = new LongArrayList();
+
+    private long sharedKeyTerm;
+    private final LongArrayList counterOffsets = new LongArrayList();
+    private LargeRecordCache.@Nullable Entry lastLargeRecord;
+
+    public EventLoader(TraceContext context) {
+        this(context, LargeRecordCache.DEFAULT_CAPACITY_BYTES);
+    }
+
+    public EventLoader(TraceContext context, long cacheCapacityBytes) {
+        largeRecords = new LargeRecordCache(cacheCapacityBytes);
+        this.context = context;
+        this.reader = context.history.createReader();
+    }
+
+    /**
+     * Looks up a key's records from its step at {@code fromOffset}. If they are few, they stand in for the lookups of
+     * its fields until {@link #clearSharedOffsets}.
+     */
+    public void shareOffsets(long keyTerm, long fromOffset) {
+        sharedKeyTerm = keyTerm;
+        sharedOffsets.clear();
+        reader.findOffsets(
+                Index.KEY, keyTerm, false, fromOffset, context.endOffset, MAX_SHARED_OFFSETS + 1, sharedOffsets);
+        if (sharedOffsets.size() > MAX_SHARED_OFFSETS) {
+            sharedOffsets.clear();
+        }
+    }
+
+    public void clearSharedOffsets() {
+        sharedOffsets.clear();
+    }
+
+    /**
+     * Replaces {@code offsets} with the first {@code maxCount} offsets of the field in a range.
+     *
+     * @return the offset up to which they are complete
+     */
+    public long findOffsets(FieldName name, long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
+        offsets.clear();
+        if (!sharedOffsets.isEmpty()
+                && name.keyTerm == sharedKeyTerm
+                && fromOffset == sharedOffsets.getLong(0)
+                && toOffset == context.endOffset) {
+            offsets.addAll(sharedOffsets);
+            return toOffset;
+        }
+        reader.findOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, maxCount, offsets);
+        return offsets.size() < maxCount ? toOffset : offsets.getLong(maxCount - 1) + 1;
+    }
+
+    /** Returns the record at {@code offset}, or null if it has expired, or belongs to a key with a colliding term. */
+    @Nullable RecordView readKeyRecord(FieldName name, long offset) {
+        RecordView record = reader.read(offset);
+        boolean matches = record != null
+                && record.getKey().contentEquals(name.key)
+                && context.getServiceHash(reader.getShardId()) == name.serviceHash;
+        return matches ? record : null;
+    }
+
+    /** Appends the events of the record at {@code offset}, with the reads of removed requests. */
+    public void loadRecord(FieldName name, long offset, EventBlock block) {
+        int start = block.size();
+        addEvents(name, offset, block);
+        block.setRemovalEpochs(start, true, context);
+    }
+
+    /**
+     * Appends the events of up to {@link HistoryReader#PREFETCH_COUNT} records from a range of {@code offsets}, without
+     * the reads of removed requests. It stops early if the block is oversized, or the window of large records is full.
+     *
+     * @return the index of the first record that it has not loaded, which is after {@code fromIndex}
+     */
+    public int loadRecords(FieldName name, LongArrayList offsets, int fromIndex, int toIndex, EventBlock block) {
+        int endIndex = Math.min(toIndex, fromIndex + HistoryReader.PREFETCH_COUNT);
+        int start = block.size();
+        int index = fromIndex;
+        do {
+            reader.prefetchFrom(offsets, index);
+            addEvents(name, offsets.getLong(index++), block);
+        } while (index < endIndex && !block.isOversized() && !largeRecords.isWindowFull());
+        for (int event = start; event < block.size(); event++) {
+            touchedSum += context.members.touchSlot(block.getRequestId(event));
+        }
+        block.setRemovalEpochs(start, false, context);
+        return index;
+    }
+
+    /** Adds up to {@code maxCount} records from the start of {@code gap}. It stops once the field is no counter. */
+    public Counter.Page summarizeRecords(FieldName name, Counter.Gap gap, int maxCount, CounterSummary summary) {
+        long toOffset = findOffsets(name, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets);
+        int index = 0;
+        for (; index < counterOffsets.size() && summary.isCounter; index++) {
+            long offset = counterOffsets.getLong(index);
+            if (index > 0 && largeRecords.isWindowFull()) {
+                return new Counter.Page(offset, index);
+            }
+            reader.prefetchFrom(counterOffsets, index);
+            summarizeRecord(name, offset, summary);
+        }
+        return new Counter.Page(toOffset, index);
+    }
+
+    private void summarizeRecord(FieldName name, long offset, CounterSummary summary) {
+        RecordView record = readSmallRecord(name, offset);
+        LargeRecordCache.Entry large = lastLargeRecord;
+        if (record != null) {
+            for (OpCursor op = record.rewindOps(); op.next(); ) {
+                if (op.getKind().hasField() && op.getField().contentEquals(name.field)) {
+                    summary.addOp(op, reader, offset);
+                }
+            }
+        } else if (large != null) {
+            large.visitOps(name, op -> summary.addOp(op, large.header, offset));
+        }
+    }
+
+    /** Returns whether the record at {@code offset} exists, and has {@code epoch} or a later one. */
+    public boolean hasReachedEpoch(long offset, int epoch) {
+        LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
+        if (cached != null) {
+            return cached.header.epoch() >= epoch;
+        }
+        RecordView record = reader.read(offset);
+        return record != null && record.getEpoch() >= epoch;
+    }
+
+    public void clearLargeRecords() {
+        largeRecords.clear();
+        largeRecords.startWindow();
+        lastLargeRecord = null;
+    }
+
+    public long getAllocatedBytes() {
+        return largeRecords.getAllocatedBytes();
+    }
+
+    /** Adds a record's events as surviving. */
+    private void addEvents(FieldName name, long offset, EventBlock block) {
+        RecordView record = readSmallRecord(name, offset);
+        LargeRecordCache.Entry large = lastLargeRecord;
+        if (record != null) {
+            RecordHeader header = RecordHeader.copyFrom(reader, record);
+            for (OpCursor op = record.rewindOps(); op.next(); ) {
+                if (op.getKind() == OpCursor.Kind.GET_ALL
+                        || (op.getKind().hasField() && op.getField().contentEquals(name.field))) {
+                    block.addOp(offset, header, op);
+                }
+            }
+        } else if (large != null) {
+            large.visitOps(name, op -> block.addOp(offset, large.header, op));
+        }
+    }
+
+    /** Like {@link #readKeyRecord}, but passes a large record in {@link #lastLargeRecord}, and then returns null. */
+    private @Nullable RecordView readSmallRecord(FieldName name, long offset) {
+        LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
+        if (cached != null) {
+            boolean matches = Arrays.equals(cached.key, name.key)
+                    && context.getServiceHash(cached.header.shardId()) == name.serviceHash;
+            lastLargeRecord = matches ? cached : null;
+            return null;
+        }
+        RecordView record = readKeyRecord(name, offset);
+        if (record == null || record.getOpCount() < LargeRecordCache.MIN_OP_COUNT) {
+            lastLargeRecord = null;
+            return record;
+        }
+        lastLargeRecord = largeRecords.addEntry(offset, RecordHeader.copyFrom(reader, record), record);
+        return null;
+    }
+}
