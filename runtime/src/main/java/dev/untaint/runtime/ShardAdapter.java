@@ -139,7 +139,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     }
 
     @Override
-    public int findResponder(MessagePolicy.Awaited kind, long id) {
+    public int findResponder(int receiverId, MessagePolicy.Awaited kind, long id) {
         return shard == null ? MessagePolicy.NO_RESPONDER : shard.findResponder(kind, id);
     }
 

@@ -1,12 +1,10 @@
 package dev.untaint.transport;
 
-import dev.untaint.config.ClusterFile;
-import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
+import dev.untaint.core.message.Routed;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,22 +14,25 @@ final class AuthorizingListener implements TransportListener {
     private static final Logger LOG = LoggerFactory.getLogger(AuthorizingListener.class);
 
     private final TransportListener delegate;
-    private final Supplier<ClusterFile> clusterFile;
+    private final NodeDirectory directory;
     private final MessagePolicy policy;
 
-    /** A shard id never changes its service, so the entries stay valid. */
-    private final Int2ObjectMap<String> servicesByShard = new Int2ObjectOpenHashMap<>();
+    /** An id never changes its service, so the entries stay valid. */
+    private final Int2ObjectMap<String> servicesById = new Int2ObjectOpenHashMap<>();
 
     private long refusedCount;
 
-    AuthorizingListener(TransportListener delegate, Supplier<ClusterFile> clusterFile, int nodeId) {
+    AuthorizingListener(TransportListener delegate, NodeDirectory directory, int nodeId) {
         this.delegate = delegate;
-        this.clusterFile = clusterFile;
+        this.directory = directory;
         this.policy = new MessagePolicy(nodeId, this::findService, delegate::findResponder);
     }
 
     @Override
     public void onMessage(int senderNodeId, Message message) {
+        if (directory.isRemoved(senderNodeId)) {
+            return;
+        }
         if (policy.isPermitted(senderNodeId, message)) {
             delegate.onMessage(senderNodeId, message);
         } else if (Long.bitCount(++refusedCount) == 1) {
@@ -39,7 +40,7 @@ final class AuthorizingListener implements TransportListener {
             LOG.warn(
                     "Refused a {} from node {}, which may not send it; {} messages refused so far",
                     message.getClass().getSimpleName(),
-                    clusterFile.get().getNode(senderNodeId).name(),
+                    directory.getEntry(senderNodeId).name(),
                     refusedCount);
         }
     }
@@ -49,14 +50,16 @@ final class AuthorizingListener implements TransportListener {
         delegate.onDisconnect(nodeId);
     }
 
-    private @Nullable String findService(int shardId) {
-        if (!servicesByShard.containsKey(shardId)) {
-            for (var node : clusterFile.get().nodes()) {
-                if (node instanceof ServiceNodeConfig shard) {
-                    servicesByShard.putIfAbsent(shard.shardId(), shard.service());
-                }
-            }
+    @Override
+    public void onUndelivered(Routed message) {
+        delegate.onUndelivered(message);
+    }
+
+    private @Nullable String findService(int id) {
+        String service = servicesById.get(id);
+        if (service == null && (service = directory.findService(id)) != null) {
+            servicesById.put(id, service);
         }
-        return servicesByShard.get(shardId);
+        return service;
     }
 }

@@ -2,6 +2,7 @@ package dev.untaint.transport;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.StreamMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -52,7 +53,8 @@ final class Connection extends ByteToMessageDecoder {
 
     /** A ring's messages and the socket's overtake each other. That would make a group drop an append. */
     static boolean canUseRing(Message message) {
-        return message instanceof CallMessage || message instanceof StreamMessage.AppendAck;
+        Message body = message instanceof Routed routed ? routed.body() : message;
+        return body instanceof CallMessage || body instanceof StreamMessage.AppendAck;
     }
 
     boolean isOpen() {

@@ -47,6 +47,10 @@ public final class NodeHost implements AutoCloseable {
         return certificates;
     }
 
+    public NodeDirectory getDirectory() {
+        return transport.getDirectory();
+    }
+
     public NodeEventLoop getLoop() {
         return loop;
     }

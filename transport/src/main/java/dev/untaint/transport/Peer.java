@@ -1,9 +1,15 @@
 package dev.untaint.transport;
 
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.Message;
+import dev.untaint.core.message.Routed;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,8 +159,36 @@ final class Peer {
             successor = null;
         }
         backoffMillis = Math.clamp(2L * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+        boolean betweenShards = !NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(transport.getNodeId());
+        List<Message> undelivered = betweenShards ? recallMessages(Routed.class::isInstance) : List.of();
         releaseFrames();
+        undelivered.forEach(message -> transport.reportUndelivered((Routed) message));
         transport.reportLoss(nodeId);
+    }
+
+    /** Removes the buffered messages that match {@code condition}, and returns them. */
+    List<Message> recallMessages(Predicate<Message> condition) {
+        ByteBuf buffer = frames;
+        if (buffer == null) {
+            return List.of();
+        }
+        frames = null;
+        List<Message> recalled = new ArrayList<>();
+        try {
+            while (buffer.isReadable()) {
+                byte[] payload = new byte[buffer.getInt(buffer.readerIndex())];
+                buffer.skipBytes(FrameType.HEADER_BYTES).readBytes(payload);
+                Message message = Message.CODEC.decode(payload);
+                if (condition.test(message)) {
+                    recalled.add(message);
+                } else {
+                    enqueue(payload, payload.length);
+                }
+            }
+        } finally {
+            buffer.release();
+        }
+        return recalled;
     }
 
     void releaseFrames() {

@@ -1,16 +1,17 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.NodeConfig;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.Routed;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.DomainSocketChannel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class Transport implements Network, AutoCloseable {
 
     private final NodeEventLoop loop;
     private final Supplier<ClusterFile> clusterFile;
+    private final NodeDirectory directory;
     private final int nodeId;
     private final TransportOptions options;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
@@ -64,6 +67,7 @@ public final class Transport implements Network, AutoCloseable {
         this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
+        directory = new NodeDirectory(clusterFile);
         connections = new ConnectionTable(options.connectionLimits());
     }
 
@@ -83,7 +87,7 @@ public final class Transport implements Network, AutoCloseable {
         }
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
         running = new Running(
-                security == null ? listener : new AuthorizingListener(listener, clusterFile, nodeId),
+                security == null ? listener : new AuthorizingListener(listener, directory, nodeId),
                 servers,
                 loop.scheduleRepeatedly(tickMillis, () -> connections.tick(tickMillis)));
     }
@@ -112,6 +116,16 @@ public final class Transport implements Network, AutoCloseable {
             }
         }
         loop.execute(() -> reportLoss(receiverNodeId));
+    }
+
+    @Override
+    public List<Message> recallMessages(int receiverNodeId, Predicate<Message> condition) {
+        Peer peer = peers.get(receiverNodeId);
+        return peer == null ? List.of() : peer.recallMessages(condition);
+    }
+
+    public NodeDirectory getDirectory() {
+        return directory;
     }
 
     /** Writes what is buffered, as far as the sockets accept it, then closes every connection. */
@@ -173,11 +187,11 @@ public final class Transport implements Network, AutoCloseable {
             throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"
                     .formatted(nodeId, handshake.senderNodeId(), handshake.receiverNodeId()));
         }
-        NodeConfig sender = cluster.getNode(handshake.senderNodeId());
+        NodeDirectory.Entry sender = directory.getEntry(handshake.senderNodeId());
         if (security != null) {
-            security.verifyIdentity(channel, sender);
+            security.verifyIdentity(channel, sender.name());
         }
-        return getPeer(sender.getNodeId());
+        return getPeer(handshake.senderNodeId());
     }
 
     Connection addConnection(Channel channel, @Nullable Peer peer) {
@@ -216,6 +230,13 @@ public final class Transport implements Network, AutoCloseable {
         return message;
     }
 
+    void reportUndelivered(Routed message) {
+        Running current = running;
+        if (current != null) {
+            current.listener().onUndelivered(message);
+        }
+    }
+
     void reportLoss(int peerNodeId) {
         Running current = running;
         if (current != null) {
@@ -236,12 +257,11 @@ public final class Transport implements Network, AutoCloseable {
 
     private SocketAddress selectAddress(int peerNodeId) {
         ClusterFile cluster = clusterFile.get();
-        boolean sameHost = cluster.getNode(peerNodeId)
-                .host()
-                .equals(cluster.getNode(nodeId).host());
+        NodeDirectory.Entry peer = directory.getEntry(peerNodeId);
+        boolean sameHost = peer.host().equals(cluster.getNode(nodeId).host());
         return sameHost && cluster.settings().unixSocketsEnabled()
                 ? getUnixAddress(cluster, peerNodeId)
-                : cluster.getAddress(peerNodeId);
+                : new InetSocketAddress(peer.host(), peer.port());
     }
 
     /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */

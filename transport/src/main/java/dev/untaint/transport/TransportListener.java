@@ -2,6 +2,7 @@ package dev.untaint.transport;
 
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
+import dev.untaint.core.message.Routed;
 
 /** Receives a {@link Transport}'s events on its event loop, never from within {@code send}. */
 public interface TransportListener {
@@ -11,8 +12,11 @@ public interface TransportListener {
     /** Reports that messages to or from {@code nodeId} may have been lost. The next send reconnects. */
     void onDisconnect(int nodeId);
 
+    /** Returns a message between shards that has not left this process, before the loss of its connection is reported. */
+    default void onUndelivered(Routed message) {}
+
     /** See {@link MessagePolicy.Responders}. Only a shard waits for the answers of other shards. */
-    default int findResponder(MessagePolicy.Awaited kind, long id) {
+    default int findResponder(int receiverId, MessagePolicy.Awaited kind, long id) {
         return MessagePolicy.NO_RESPONDER;
     }
 }

@@ -1,7 +1,6 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import io.netty.channel.Channel;
@@ -34,20 +33,20 @@ final class TransportSecurity {
         channel.pipeline().addLast(new SslHandler(engine));
     }
 
-    /** Throws unless the certificate of the peer on {@code channel} is that of {@code node}. */
-    void verifyIdentity(Channel channel, NodeConfig node) {
+    /** Throws unless the certificate of the peer on {@code channel} is that of {@code nodeName}. */
+    void verifyIdentity(Channel channel, String nodeName) {
         try {
             Principal subject = channel.pipeline()
                     .get(SslHandler.class)
                     .engine()
                     .getSession()
                     .getPeerPrincipal();
-            if (!subject.equals(ClusterTls.getSubject(node.name()))) {
+            if (!subject.equals(ClusterTls.getSubject(nodeName))) {
                 throw new ProtocolViolationException(
-                        "the handshake names node " + node.name() + ", but the certificate has the subject " + subject);
+                        "the handshake names node " + nodeName + ", but the certificate has the subject " + subject);
             }
         } catch (SSLPeerUnverifiedException _) {
-            throw new ProtocolViolationException("the peer that names node " + node.name() + " has no certificate");
+            throw new ProtocolViolationException("the peer that names node " + nodeName + " has no certificate");
         }
     }
 }

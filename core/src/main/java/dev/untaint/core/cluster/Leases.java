@@ -11,5 +11,13 @@ public final class Leases {
     /** The group takes a lease as ended this long after it received the last append. The margin covers clock drift. */
     public static final long EXPIRY_MILLIS = 3_400;
 
+    /** Bounds what a shard adds to both times while its commits are slow. */
+    public static final int MAX_EXTENSION_MILLIS = 2_000;
+
     private Leases() {}
+
+    /** Returns {@link #EXPIRY_MILLIS} for a lease that is extended by {@code extensionMillis}. */
+    public static long getExpiryMillis(int extensionMillis) {
+        return EXPIRY_MILLIS + Math.clamp(extensionMillis, 0, MAX_EXTENSION_MILLIS) * 9L / 8;
+    }
 }

@@ -1,6 +1,8 @@
 package dev.untaint.core.cluster;
 
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.Routed;
+import dev.untaint.core.message.ShardMessage;
 import java.util.function.Supplier;
 
 /**
@@ -17,10 +19,30 @@ public record LogNodeContext(
         ClusterClock clusterClock,
         long retentionMillis,
         long maxClosureSize,
-        MemoryBudget tracerBudget) {
+        MemoryBudget tracerBudget,
+        ShardAddresses shardAddresses) {
+    public LogNodeContext(
+            int nodeId,
+            Supplier<Topology> topology,
+            Environment environment,
+            ClusterClock clusterClock,
+            long retentionMillis,
+            long maxClosureSize,
+            MemoryBudget tracerBudget) {
+        this(
+                nodeId,
+                topology,
+                environment,
+                clusterClock,
+                retentionMillis,
+                maxClosureSize,
+                tracerBudget,
+                new ShardAddresses());
+    }
 
     public LogNodeContext withEnvironment(Environment other) {
-        return new LogNodeContext(nodeId, topology, other, clusterClock, retentionMillis, maxClosureSize, tracerBudget);
+        return new LogNodeContext(
+                nodeId, topology, other, clusterClock, retentionMillis, maxClosureSize, tracerBudget, shardAddresses);
     }
 
     public int getGroup() {
@@ -36,8 +58,19 @@ public record LogNodeContext(
         return clusterClock.findMillis().orElse(ClusterClock.UNKNOWN_MILLIS);
     }
 
-    public void send(int receiverNodeId, Message message) {
-        environment.network().send(receiverNodeId, message);
+    /** The receiver of a {@link ShardMessage} is a shard: see {@link ShardAddresses}. */
+    public void send(int receiverId, Message message) {
+        if (message instanceof ShardMessage shardMessage) {
+            sendToShard(shardAddresses.getNodeId(receiverId), receiverId, shardMessage);
+        } else {
+            environment.network().send(receiverId, message);
+        }
+    }
+
+    public void sendToShard(int hostNodeId, int shardId, ShardMessage message) {
+        environment
+                .network()
+                .send(hostNodeId, hostNodeId == shardId ? message : new Routed(nodeId, shardId, 0, message));
     }
 
     public void sendToReplicas(int group, Message message) {

@@ -1,6 +1,7 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
@@ -11,6 +12,7 @@ import dev.untaint.core.loss.LossGuard;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.PlacementMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +135,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     /** Returns whether {@code message} is for the metadata group, and not for the node's log group. */
     public static boolean isReceiver(Message message) {
         return message instanceof ControlMessage.GroupReport
+                || message instanceof PlacementMessage.Heartbeat
                 || (message instanceof ControlMessage.LineageEnvelope envelope
                         && envelope.receiverLogId() == LogIds.METADATA);
     }
@@ -140,6 +143,8 @@ public final class Coordinator implements ReplicatedStateMachine {
     public void onMessage(int senderNodeId, Message message) {
         if (leader != null && message instanceof ControlMessage.GroupReport report) {
             leader.onReport(senderNodeId, report);
+        } else if (message instanceof PlacementMessage.Heartbeat heartbeat) {
+            onHeartbeat(senderNodeId, heartbeat);
         } else if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
             guard.onMessage(senderNodeId, envelope);
             if (leader != null && envelope.body() instanceof LineageMessage.StateRequest request) {
@@ -148,6 +153,28 @@ public final class Coordinator implements ReplicatedStateMachine {
                 resumption.onReply(envelope.senderLogId(), reply);
             }
         }
+    }
+
+    /** Followers answer too, so that nodes find each other while this group has no leader. */
+    private void onHeartbeat(int senderNodeId, PlacementMessage.Heartbeat heartbeat) {
+        CoordinatorLeader confirmedLeader = guard != null && guard.isConfirmed() ? leader : null;
+        if (confirmedLeader != null) {
+            confirmedLeader.getPlacementControl().onHeartbeat(senderNodeId, heartbeat.report());
+        }
+        Topology topology = state.getLayout().getTopology();
+        node.send(
+                senderNodeId,
+                new PlacementMessage.Update(
+                        state.getPlacement().getTable().createDelta(heartbeat.tableVersion()),
+                        topology.getVersion() > heartbeat.layoutVersion() ? topology.getChanges() : List.of(),
+                        confirmedLeader != null));
+    }
+
+    public PlacementStatus getPlacementStatus() {
+        return new PlacementStatus(
+                state.getLayout().getTopology(),
+                state.getPlacement().createSnapshot(),
+                leader == null ? Map.of() : leader.getPlacementControl().listReports());
     }
 
     /** Returns whether and why the metadata group has stopped. */

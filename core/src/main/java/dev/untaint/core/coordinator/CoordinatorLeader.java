@@ -33,6 +33,7 @@ final class CoordinatorLeader {
     private final ProgressMonitor monitor;
     private final LayoutControl layoutControl;
     private final PolicyControl policy;
+    private final PlacementControl placement;
     private final ReconcileLoop loop;
 
     private @Nullable ThroughputController throughput;
@@ -50,6 +51,7 @@ final class CoordinatorLeader {
         term = new CoordinatorTerm(node, state, log, termNumber);
         groups = term.groups;
         layoutControl = new LayoutControl(term);
+        placement = new PlacementControl(term);
         containmentRuns = new ContainmentRuns(term);
         scheduler = new RepairScheduler(term, containmentRuns);
         monitor = new ProgressMonitor(term, scheduler, progressByRepair);
@@ -99,6 +101,10 @@ final class CoordinatorLeader {
                 && state.getLayout().getState().transfer() == null;
     }
 
+    PlacementControl getPlacementControl() {
+        return placement;
+    }
+
     PolicyControl getPolicyControl() {
         return policy;
     }
@@ -113,6 +119,7 @@ final class CoordinatorLeader {
         policy.reconcile();
         monitor.recordProgress();
         sendDirectives(updateWorkShare());
+        placement.reconcile();
     }
 
     private WorkShare updateWorkShare() {

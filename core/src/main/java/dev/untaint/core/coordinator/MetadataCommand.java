@@ -7,9 +7,13 @@ import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.codec.VersionedCodec;
 import dev.untaint.core.loss.LineageCommand;
+import dev.untaint.core.placement.Assignment;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.Move;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the metadata group's log. */
@@ -133,4 +137,17 @@ public sealed interface MetadataCommand {
     /** No log group remembers anything that this log lacks. */
     @Tag(72)
     record FinishResumption() implements MetadataCommand {}
+
+    /** A command for the {@link PlacementState}. */
+    sealed interface PlacementCommand extends MetadataCommand {}
+
+    /** Adds a member or changes its addresses. One without a node id gets one, which the result has. */
+    @Tag(80)
+    record SaveMember(Member member) implements PlacementCommand {}
+
+    @Tag(81)
+    record SetMemberState(String name, Member.State state) implements PlacementCommand {}
+
+    @Tag(82)
+    record SaveAssignments(List<Assignment> assignments, List<Move> moves) implements PlacementCommand {}
 }

@@ -13,7 +13,8 @@ public record MetadataSnapshot(
         LayoutSnapshot layout,
         PolicyState.Snapshot policies,
         AdminRecords.Snapshot adminRecords,
-        @Since(4) LineageState.@Nullable Snapshot lineage) {
+        @Since(4) LineageState.@Nullable Snapshot lineage,
+        @Since(4) PlacementState.@Nullable Snapshot placement) {
     public static final MetadataSnapshot EMPTY = new MetadataSnapshot(
-            List.of(), 0, 0, LayoutSnapshot.EMPTY, PolicyState.Snapshot.EMPTY, AdminRecords.Snapshot.EMPTY, null);
+            List.of(), 0, 0, LayoutSnapshot.EMPTY, PolicyState.Snapshot.EMPTY, AdminRecords.Snapshot.EMPTY, null, null);
 }

@@ -29,6 +29,7 @@ final class MetadataState {
     private final PolicyState policies;
     private final AdminRecords adminRecords;
     private final LineageState lineage;
+    private final PlacementState placement;
     private long lastRepairId;
     private long lastOrder;
 
@@ -40,6 +41,7 @@ final class MetadataState {
         lineage = new LineageState(LogIds.METADATA, snapshot.lineage());
         adminRecords = new AdminRecords(snapshot.adminRecords());
         policies = new PolicyState(snapshot.policies());
+        placement = new PlacementState(snapshot.placement());
     }
 
     MetadataSnapshot createSnapshot() {
@@ -50,11 +52,16 @@ final class MetadataState {
                 layout.createSnapshot(),
                 policies.createSnapshot(),
                 adminRecords.createSnapshot(),
-                lineage.createSnapshot());
+                lineage.createSnapshot(),
+                placement.createSnapshot());
     }
 
     LineageState getLineage() {
         return lineage;
+    }
+
+    PlacementState getPlacement() {
+        return placement;
     }
 
     PolicyState getPolicies() {
@@ -113,6 +120,7 @@ final class MetadataState {
                 yield new Accepted(0);
             }
             case MetadataCommand.Barrier _ -> new Accepted(0);
+            case MetadataCommand.PlacementCommand placementCommand -> placement.apply(placementCommand);
             case MetadataCommand.LayoutCommand layoutCommand ->
                 layout.apply(layoutCommand, findCurrent() != null || policies.findRunning() != null);
             case MetadataCommand.PolicyCommand policy ->
@@ -156,6 +164,7 @@ final class MetadataState {
     private CommandResult changeLineage(LineageCommand change) {
         if (change instanceof LineageCommand.AcceptLoss accept) {
             recordAcceptance(LogIds.METADATA, accept.acceptance());
+            placement.getTable().startTerm(accept.acceptance().timeMillis());
             // The lost commands may have revoked any token, and cancelled any repair.
             adminRecords.listTokens().forEach(token -> adminRecords.revokeToken(token.name()));
             repairs.replaceAll((_, repair) -> repair.state() instanceof Repair.Queued

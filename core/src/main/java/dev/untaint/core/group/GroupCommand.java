@@ -20,7 +20,8 @@ sealed interface GroupCommand {
     record Open(
             int shardId,
             StreamMessage.OpenStream owner,
-            @Since(4) long timeMillis) implements GroupCommand {}
+            @Since(4) long timeMillis,
+            @Since(4) int nodeId) implements GroupCommand {}
 
     @Tag(1)
     record AppendRecords(int shardId, long timeMillis, StreamMessage.Append append) implements GroupCommand {}

@@ -42,6 +42,7 @@ final class GroupLeader {
     private final RepairParticipant participant;
     private final CopySource copySource;
     private final CopyTarget copyTarget;
+    private final FailoverControl failover;
     private final PolicyParticipant policy;
     private final List<Consumer<Boolean>> barriers = new ArrayList<>();
     private @Nullable History sessionsHistory;
@@ -58,6 +59,7 @@ final class GroupLeader {
         resumption = new GroupResumption(term, guard);
         copySource = new CopySource(term, sessions);
         copyTarget = new CopyTarget(term);
+        failover = new FailoverControl(term, sessions);
         policy = new PolicyParticipant(term, sessions.values(), participant.getRuns());
         addSessions();
     }
@@ -71,7 +73,12 @@ final class GroupLeader {
             sessions.keySet().removeIf(shardId -> !layout.holdsStream(shardId));
             for (ShardInfo shard : layout.getTopology().getShards()) {
                 if (layout.holdsStream(shard.id())) {
-                    sessions.computeIfAbsent(shard.id(), _ -> new ShardSession(term, shard, this::reconcileIfActive));
+                    sessions.computeIfAbsent(
+                            shard.id(),
+                            _ -> new ShardSession(term, shard, () -> {
+                                failover.onAppended(shard.id());
+                                reconcileIfActive();
+                            }));
                 }
             }
         }
@@ -118,7 +125,9 @@ final class GroupLeader {
             if (checkReceipt(shardId, receipt) == StreamLineages.Verdict.OBSOLETE_STORE) {
                 term.node.send(shardId, new StreamMessage.StreamClosed(receipt.getWriterEpoch()));
             }
-        } else if (message instanceof StreamMessage.OpenStream open && !mayOpenStream(shardId, open)) {
+        } else if (message instanceof StreamMessage.OpenStream open && !mayOpenStream(shardId, open.receipt())) {
+            return;
+        } else if (message instanceof StreamMessage.Follow follow && !mayOpenStream(shardId, follow.receipt())) {
             return;
         }
         ShardSession session = sessions.get(shardId);
@@ -128,7 +137,11 @@ final class GroupLeader {
         }
         switch (message) {
             case StreamMessage.Append append -> session.getStream().onAppend(append);
+            case StreamMessage.OpenStream open
+            when failover.isReservedForOtherNode(session, open) ->
+                term.node.send(shardId, new StreamMessage.StreamTaken(open.processId(), open.openSequence()));
             case StreamMessage.OpenStream open -> session.getStream().onOpen(open);
+            case StreamMessage.Follow follow -> failover.onFollow(session, follow);
             case StreamMessage.CheckReceipt _ -> {}
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
@@ -142,14 +155,16 @@ final class GroupLeader {
         }
     }
 
-    private boolean mayOpenStream(int shardId, StreamMessage.OpenStream open) {
-        return (open.receipt() == null || checkReceipt(shardId, open.receipt()) != StreamLineages.Verdict.LOG_LOSS)
+    private boolean mayOpenStream(int shardId, @Nullable StreamReceipt receipt) {
+        return (receipt == null || checkReceipt(shardId, receipt) != StreamLineages.Verdict.LOG_LOSS)
                 && guard.isConfirmed()
                 && resumption.mayOpenStreams();
     }
 
     private StreamLineages.Verdict checkReceipt(int shardId, StreamReceipt receipt) {
-        StreamLineages.Verdict verdict = term.state.getStreamLineages().checkReceipt(shardId, receipt);
+        StreamLineages.Verdict verdict = term.state
+                .getStreamLineages()
+                .checkReceipt(shardId, term.node.shardAddresses().getNodeId(shardId), receipt);
         if (verdict == StreamLineages.Verdict.LOG_LOSS) {
             ShardInfo shard = term.state.getLayout().getTopology().findShard(shardId);
             guard.reportLoss((shard == null ? "shard_id " + shardId : shard.getName())
@@ -244,6 +259,7 @@ final class GroupLeader {
     }
 
     private void reconcile() {
+        failover.reconcile();
         resumption.reconcile();
         copySource.reconcile();
         participant.reconcile();

@@ -28,7 +28,8 @@ public record GroupSnapshot(
         GroupLayoutSnapshot layout,
         Policy policy,
         @Since(4) LineageState.@Nullable Snapshot lineage,
-        @Since(4) List<StreamLineages.Entry> streamLineages) {
+        @Since(4) List<StreamLineages.Entry> streamLineages,
+        @Since(4) List<StreamOwners.Entry> streamOwners) {
     public static final GroupSnapshot EMPTY = new GroupSnapshot(
             List.of(),
             List.of(),
@@ -41,6 +42,7 @@ public record GroupSnapshot(
             GroupLayoutSnapshot.EMPTY,
             Policy.EMPTY,
             null,
+            List.of(),
             List.of());
 
     public GroupSnapshot withCommitted(List<PreparedRepair> repairs) {
@@ -56,6 +58,7 @@ public record GroupSnapshot(
                 layout,
                 policy,
                 lineage,
-                streamLineages);
+                streamLineages,
+                streamOwners);
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.GroupCommand.AppendRecords;
@@ -32,6 +33,7 @@ final class GroupState {
     private final GroupLayout layout;
     private final LineageState lineage;
     private final StreamLineages streamLineages;
+    private final StreamOwners streamOwners;
     private @Nullable PreparedRepair prepared;
     private Stamp savedRunId;
     private long expiredOffset;
@@ -52,6 +54,7 @@ final class GroupState {
         policy = snapshot.policy();
         lineage = new LineageState(group, snapshot.lineage());
         streamLineages = new StreamLineages(this, snapshot.streamLineages());
+        streamOwners = new StreamOwners(snapshot.streamOwners());
     }
 
     GroupSnapshot createSnapshot() {
@@ -67,7 +70,8 @@ final class GroupState {
                 layout.createSnapshot(),
                 policy,
                 lineage.createSnapshot(),
-                streamLineages.createSnapshot());
+                streamLineages.createSnapshot(),
+                streamOwners.createSnapshot());
     }
 
     void apply(GroupCommand command) {
@@ -78,6 +82,12 @@ final class GroupState {
             case GroupCommand.Open open -> {
                 putStream(getStream(open.shardId()).withOwner(open.owner(), streamLineages.startBranch(open)));
                 layout.pinInitialDigest(open.owner().layoutDigest());
+                if (open.timeMillis() != 0) { // A command of schema version 3 names no node.
+                    streamOwners.addOpening(
+                            open.shardId(),
+                            open.nodeId(),
+                            getStream(open.shardId()).writerEpoch());
+                }
             }
             case GroupCommand.ChangeLineage(LineageCommand change) -> {
                 lineage.apply(change);
@@ -136,6 +146,7 @@ final class GroupState {
                         command.timeMillis());
             }
             streams.put(command.shardId(), stream.withAppend(append));
+            streamOwners.setLeaseExtension(command.shardId(), append.leaseExtensionMillis());
         }
     }
 
@@ -178,6 +189,7 @@ final class GroupState {
     }
 
     void putStream(StreamState stream) {
+        streamOwners.setLeaseExtension(stream.shardId(), Leases.MAX_EXTENSION_MILLIS);
         streams.put(stream.shardId(), stream);
     }
 
@@ -194,6 +206,10 @@ final class GroupState {
 
     LineageState getLineage() {
         return lineage;
+    }
+
+    StreamOwners getStreamOwners() {
+        return streamOwners;
     }
 
     StreamLineages getStreamLineages() {

@@ -173,7 +173,7 @@ final class ShardSession {
                 && fence.equals(directive.fence())
                 && !hasAcknowledged(fence)
                 && now - fenceMillis > RESPONSE_TIMEOUT_MILLIS;
-        if (!stream.mayHoldLease() || ignoresFence || now - statusMillis > RESPONSE_TIMEOUT_MILLIS) {
+        if (stream.hasOwnerFailed() || ignoresFence || now - statusMillis > RESPONSE_TIMEOUT_MILLIS) {
             stream.close();
         }
     }
@@ -184,7 +184,7 @@ final class ShardSession {
     }
 
     void closeIfLeaseExpired() {
-        if (!stream.mayHoldLease()) {
+        if (stream.hasOwnerFailed()) {
             stream.close();
         }
     }

@@ -59,7 +59,8 @@ public final class StreamLineages {
         return lineage.getLastBranch().startMillis();
     }
 
-    Verdict checkReceipt(int shardId, StreamReceipt receipt) {
+    /** A branch that another node has started makes no receipt obsolete, since that node could not know of it. */
+    Verdict checkReceipt(int shardId, int nodeId, StreamReceipt receipt) {
         long presentSinceMillis;
         if (state.getLayout().holdsStream(shardId)) {
             StreamState stream = state.getStream(shardId);
@@ -67,7 +68,11 @@ public final class StreamLineages {
                     && (receipt.getWriterEpoch() != stream.writerEpoch() || receipt.sequence() <= stream.sequence())) {
                 return Verdict.CONSISTENT;
             }
-            presentSinceMillis = get(shardId).getLastBranch().startMillis();
+            if (get(shardId).hasPruned(receipt.mark())) {
+                return Verdict.OBSOLETE_STORE;
+            }
+            presentSinceMillis = Math.max(
+                    get(shardId).originMillis(), state.getStreamOwners().getWriterEpoch(shardId, nodeId));
         } else if (receipt.getWriterEpoch() > 0
                 && state.getLayout().getTopology().findShard(shardId) == null) {
             presentSinceMillis = state.getLineage().getOriginMillis(); // The log may have lost the shard's split.

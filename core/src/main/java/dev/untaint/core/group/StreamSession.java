@@ -10,8 +10,10 @@ import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,12 +37,20 @@ final class StreamSession {
     private final GroupTerm term;
     private final ShardInfo shard;
     private final Runnable onAppended;
+    /** The nodes for which a page is being read. */
+    private final Set<Integer> fetchingNodeIds = new HashSet<>();
+
     private long heardMillis;
+    private long leaseEndMillis;
+    /** When the owner last got an answer from the log, or had its append dropped, plus this leader's pauses since. */
+    private long responseMillis;
+
+    private int unappliedAppendCount;
     private long proposedSequence;
     private long fetchMillis = Long.MIN_VALUE;
     private long refusedProcessId;
     private boolean changingOwner;
-    private boolean fetching;
+
     private boolean ackScheduled;
 
     StreamSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
@@ -48,6 +58,12 @@ final class StreamSession {
         this.shard = shard;
         this.onAppended = onAppended;
         heardMillis = term.node.getMonotonicMillis();
+        responseMillis = heardMillis;
+        leaseEndMillis = heardMillis
+                + Leases.getExpiryMillis(term.state.getStreamOwners().getLeaseExtensionMillis(shard.id()));
+        term.node
+                .shardAddresses()
+                .setOwner(shard.id(), term.state.getStreamOwners().getOwnerNodeId(shard.id()));
         proposedSequence = getState().sequence();
     }
 
@@ -64,7 +80,25 @@ final class StreamSession {
     }
 
     boolean mayHoldLease() {
-        return !getState().released() && term.node.getMonotonicMillis() - heardMillis < Leases.EXPIRY_MILLIS;
+        return !getState().released() && term.node.getMonotonicMillis() < leaseEndMillis;
+    }
+
+    boolean isChangingOwner() {
+        return changingOwner;
+    }
+
+    /** Returns for how long the owner has sent no new append, without the time in which it waited for this group. */
+    long getUnresponsiveMillis(long nowMillis) {
+        return unappliedAppendCount > 0 || changingOwner ? 0 : nowMillis - responseMillis;
+    }
+
+    /** Returns whether the lease has ended, and not because this group was stalled. */
+    boolean hasOwnerFailed() {
+        return !mayHoldLease() && getUnresponsiveMillis(term.node.getMonotonicMillis()) >= Leases.EXPIRY_MILLIS;
+    }
+
+    void excludePause(long pauseMillis) {
+        responseMillis = Math.min(responseMillis + pauseMillis, term.node.getMonotonicMillis());
     }
 
     /** Returns whether no process can append to the stream or answer for it without opening it first. */
@@ -96,11 +130,19 @@ final class StreamSession {
             sendOpened();
             return;
         }
-        changeOwner(new GroupCommand.Open(shard.id(), request, timeMillis.getAsLong()), () -> {
-            heardMillis = term.node.getMonotonicMillis();
+        int nodeId = term.node.shardAddresses().getNodeId(shard.id());
+        changeOwner(new GroupCommand.Open(shard.id(), request, timeMillis.getAsLong(), nodeId), () -> {
+            renewLease(nodeId, 0);
+            responseMillis = heardMillis;
             proposedSequence = 0;
             sendOpened();
         });
+    }
+
+    private void renewLease(int nodeId, int extensionMillis) {
+        heardMillis = term.node.getMonotonicMillis();
+        leaseEndMillis = heardMillis + Leases.getExpiryMillis(extensionMillis);
+        term.node.shardAddresses().setOwner(shard.id(), nodeId);
     }
 
     void close() {
@@ -143,19 +185,23 @@ final class StreamSession {
             scheduleAck();
         } else if (append.writerEpoch() < stream.writerEpoch() || (current && !stream.open())) {
             term.node.send(shard.id(), new StreamMessage.StreamClosed(append.writerEpoch()));
-        } else if (current
-                && !changingOwner
-                && append.sequence() == proposedSequence + 1
-                && term.log.getPendingBytes() < MAX_PENDING_BYTES) {
+        } else if (current && !changingOwner && append.sequence() == proposedSequence + 1) {
+            if (term.log.getPendingBytes() >= MAX_PENDING_BYTES) {
+                responseMillis = term.node.getMonotonicMillis();
+                return;
+            }
             if (append.records().length > MAX_APPEND_BYTES) {
                 throw new MalformedDataException(
                         "an append has " + append.records().length + " bytes; the limit is " + MAX_APPEND_BYTES);
             }
             RecordView.validateRecords(append.records(), append.recordCount());
             proposedSequence++;
-            heardMillis = term.node.getMonotonicMillis();
+            unappliedAppendCount++;
+            renewLease(term.node.shardAddresses().getNodeId(shard.id()), append.leaseExtensionMillis());
             term.propose(
                     new GroupCommand.AppendRecords(shard.id(), term.node.getClusterMillisOrUnknown(), append), () -> {
+                        unappliedAppendCount--;
+                        responseMillis = term.node.getMonotonicMillis();
                         if (getState().sequence() != append.sequence()) {
                             close(); // The positions have a gap, so the shard must recover from the log.
                         }
@@ -185,22 +231,25 @@ final class StreamSession {
     }
 
     void onFetch(StreamMessage.Fetch request) {
-        fetchMillis = term.node.getMonotonicMillis();
-        if (fetching) {
+        int nodeId = term.node.shardAddresses().getNodeId(shard.id());
+        // A standby fetches the newest records all the time, which must not postpone expiry.
+        if (request.baseCursor() != null || nodeId == term.node.shardAddresses().getOwnerNodeId(shard.id())) {
+            fetchMillis = term.node.getMonotonicMillis();
+        }
+        if (!fetchingNodeIds.add(nodeId)) {
             return;
         }
-        fetching = true;
         StoredStream stored = term.state.getLayout().getStoredStream(shard.id());
         var base = new StreamMessage.CopiedBase(stored.transferId(), stored.basePosition());
         History history = term.state.getHistory();
         term.submitRead(
                 () -> history.fetch(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
                 page -> {
-                    fetching = false;
-                    term.node.send(shard.id(), new StreamMessage.Fetched(request.fetchId(), page, base));
+                    fetchingNodeIds.remove(nodeId);
+                    term.node.sendToShard(nodeId, shard.id(), new StreamMessage.Fetched(request.fetchId(), page, base));
                 },
                 error -> {
-                    fetching = false;
+                    fetchingNodeIds.remove(nodeId);
                     throw error;
                 });
     }

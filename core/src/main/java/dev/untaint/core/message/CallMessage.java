@@ -6,7 +6,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 
 /** The messages among shards. Each may be lost or reordered. A client's call is never sent again. Tags 64-127. */
-public sealed interface CallMessage extends Message {
+public sealed interface CallMessage extends ShardMessage {
     /** A client's request, on its way to the owner of its key. */
     @Tag(64)
     record Forward(long callId, String key, String handler, String principal, TraceId traceId, byte[] input)

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119. */
-public sealed interface InspectionMessage extends Message {
+public sealed interface InspectionMessage extends ShardMessage {
     /** What a shard sends back. */
     sealed interface Answer extends InspectionMessage {
         long inspectionId();

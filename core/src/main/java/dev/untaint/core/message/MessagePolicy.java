@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which messages a node accepts from an authenticated sender. Log nodes are trusted. A shard is trusted only
  * for its own service, and may send nothing that is not listed here. It runs on the receiver's owner thread.
  *
- * <p>A {@link StreamMessage.FromShard} needs no further rule, because it names no stream: the receiver uses the
+ * <p>A process may send in the name of any shard of its service, since it may get that shard at any time.
+ * A {@link StreamMessage.FromShard} needs no further rule, because it names no stream: the receiver uses the
  * sender's.
  */
 public final class MessagePolicy {
@@ -26,15 +27,15 @@ public final class MessagePolicy {
     /** Finds the shard to which the receiver sent a call or a child request. */
     @FunctionalInterface
     public interface Responders {
-        /** Returns its id, or {@link #NO_RESPONDER}. */
-        int findResponder(Awaited kind, long id);
+        /** Returns its id, or {@link #NO_RESPONDER}. {@code receiverId} is a shard or a forwarder. */
+        int findResponder(int receiverId, Awaited kind, long id);
     }
 
     private final int nodeId;
     private final IntFunction<@Nullable String> services;
     private final Responders responders;
 
-    /** {@code services} returns the service of a shard id, or null if there is no such shard. */
+    /** {@code services} returns the service of a shard id or a node id, or null if there is none. */
     public MessagePolicy(int nodeId, IntFunction<@Nullable String> services, Responders responders) {
         this.nodeId = nodeId;
         this.services = services;
@@ -42,7 +43,28 @@ public final class MessagePolicy {
     }
 
     public boolean isPermitted(int senderNodeId, Message message) {
-        if (NodeIds.isLogNode(senderNodeId)) {
+        return switch (message) {
+            case Routed routed ->
+                maySendAs(senderNodeId, routed.senderId())
+                        && isBodyPermitted(routed.senderId(), routed.receiverId(), routed.body());
+            case PlacementMessage.Heartbeat heartbeat ->
+                NodeIds.isLogNode(nodeId)
+                        && (heartbeat.report() == null
+                                || heartbeat.report().member().service().equals(services.apply(senderNodeId)));
+            case PlacementMessage.Update _ -> NodeIds.isLogNode(senderNodeId);
+            case PlacementMessage _ -> isSameService(senderNodeId, nodeId);
+            default -> isBodyPermitted(senderNodeId, nodeId, message);
+        };
+    }
+
+    private boolean maySendAs(int senderNodeId, int senderId) {
+        return NodeIds.isShard(senderId)
+                ? isSameService(senderNodeId, senderId)
+                : senderId == (NodeIds.isLogNode(senderNodeId) ? senderNodeId : NodeIds.ofForwarder(senderNodeId));
+    }
+
+    private boolean isBodyPermitted(int senderId, int receiverId, Message message) {
+        if (NodeIds.isLogNode(senderId)) {
             return !(message instanceof CallMessage || message instanceof StreamMessage.FromShard);
         }
         if (NodeIds.isLogNode(nodeId)) {
@@ -51,10 +73,10 @@ public final class MessagePolicy {
         if (message instanceof ContextMessage) {
             return true; // Its random ticket is the permission.
         }
-        return message instanceof CallMessage call && isCallPermitted(senderNodeId, call);
+        return message instanceof CallMessage call && isCallPermitted(senderId, receiverId, call);
     }
 
-    private boolean isCallPermitted(int senderId, CallMessage message) {
+    private boolean isCallPermitted(int senderId, int receiverId, CallMessage message) {
         return switch (message) {
             case CallMessage.Invoke _, CallMessage.Probe _, CallMessage.ProbeReply _ -> true;
             // These apply only to their sender's own link, or its own stop.
@@ -70,22 +92,26 @@ public final class MessagePolicy {
             // The watermark applies to the shard in the child's id. After a split, its sibling delivers.
             case CallMessage.Deliver delivery ->
                 isSameService(senderId, Ids.getShardId(delivery.request().id()));
-            case CallMessage.Reply reply -> mayAnswer(senderId, Awaited.CALL, reply.callId());
+
+            case CallMessage.Reply reply -> mayAnswer(senderId, receiverId, Awaited.CALL, reply.callId());
             case CallMessage.ForwardReply reply ->
-                isSameService(senderId, nodeId) && mayAnswer(senderId, Awaited.CALL, reply.callId());
+                isSameService(senderId, nodeId) && mayAnswer(senderId, receiverId, Awaited.CALL, reply.callId());
             case CallMessage.CallerConfirm _ -> true; // It applies only to calls that its sender made.
-            case CallMessage.CallerConfirmRequest(long callId) -> mayAnswer(senderId, Awaited.CALL, callId);
-            case CallMessage.KeepAlive(long callId) -> mayAnswer(senderId, Awaited.CALL, callId);
+            case CallMessage.CallerConfirmRequest(long callId) -> mayAnswer(senderId, receiverId, Awaited.CALL, callId);
+            case CallMessage.KeepAlive(long callId) -> mayAnswer(senderId, receiverId, Awaited.CALL, callId);
             case CallMessage.Confirm confirm ->
-                Arrays.stream(confirm.callIds()).allMatch(callId -> mayAnswer(senderId, Awaited.CALL, callId));
-            case CallMessage.ChildEnded ended -> mayAnswer(senderId, Awaited.CHILD_REQUEST, ended.childId());
-            case CallMessage.ChildWaiting waiting -> mayAnswer(senderId, Awaited.CHILD_REQUEST, waiting.childId());
+                Arrays.stream(confirm.callIds())
+                        .allMatch(callId -> mayAnswer(senderId, receiverId, Awaited.CALL, callId));
+            case CallMessage.ChildEnded ended ->
+                mayAnswer(senderId, receiverId, Awaited.CHILD_REQUEST, ended.childId());
+            case CallMessage.ChildWaiting waiting ->
+                mayAnswer(senderId, receiverId, Awaited.CHILD_REQUEST, waiting.childId());
         };
     }
 
     /** Any shard of the responder's service may answer, because a key's former owner redirects. */
-    private boolean mayAnswer(int senderId, Awaited kind, long id) {
-        int responderId = responders.findResponder(kind, id);
+    private boolean mayAnswer(int senderId, int receiverId, Awaited kind, long id) {
+        int responderId = responders.findResponder(receiverId, kind, id);
         return responderId == NO_RESPONDER || isSameService(senderId, responderId);
     }
 
@@ -93,7 +119,7 @@ public final class MessagePolicy {
         if (senderId == shardId) {
             return true;
         }
-        String service = services.apply(senderId);
+        String service = services.apply(NodeIds.isForwarder(senderId) ? NodeIds.getForwardingNode(senderId) : senderId);
         return service != null && service.equals(services.apply(shardId));
     }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The messages between a shard and the leader of its log group. Each may be lost, reordered or duplicated. Tags 0-31.
  */
-public sealed interface StreamMessage extends Message {
+public sealed interface StreamMessage extends ShardMessage {
     /** A message that a shard sends. */
     sealed interface FromShard extends StreamMessage {}
 
@@ -82,6 +82,7 @@ public sealed interface StreamMessage extends Message {
      * @param idLimitMillis once this is acknowledged, the shard may create ids with times up to it
      * @param summary null while the shard is recovering
      * @param release the shard has stopped answering, so its lease ends now, and idLimitMillis is its last id's time
+     * @param leaseExtensionMillis lengthens the lease while commits are slow. No lease ends before an earlier append's.
      */
     @Tag(2)
     record Append(
@@ -92,8 +93,44 @@ public sealed interface StreamMessage extends Message {
             byte[] records,
             long idLimitMillis,
             @Nullable StreamSummary summary,
-            boolean release)
+            boolean release,
+            @Since(4) int leaseExtensionMillis)
+            implements FromShard {
+        public Append(
+                long writerEpoch,
+                long sequence,
+                long firstPosition,
+                int recordCount,
+                byte[] records,
+                long idLimitMillis,
+                @Nullable StreamSummary summary,
+                boolean release) {
+            this(writerEpoch, sequence, firstPosition, recordCount, records, idLimitMillis, summary, release, 0);
+        }
+    }
+
+    /**
+     * A standby asks where the stream ends, and has its receipt checked like an owner's.
+     *
+     * @param current its store lacks so little that it could take over at once
+     * @param claiming it is the process that should get the stream next
+     */
+    @Tag(14)
+    record Follow(long followId, long layoutDigest, StreamReceipt receipt, boolean current, boolean claiming)
             implements FromShard {}
+
+    /** The records up to {@code endPosition} are durable, and belong to {@code lineage}. */
+    @Tag(15)
+    record Followed(long followId, long term, Lineage lineage, long endPosition, long clusterTimeMillis)
+            implements FromGroup {}
+
+    /** The stream has no owner, and the receiving standby should open it. */
+    @Tag(16)
+    record StreamOffered() implements FromGroup {}
+
+    /** The answer to an {@link OpenStream}: another node has the stream or gets it next, so the receiver stands by. */
+    @Tag(17)
+    record StreamTaken(long processId, long openSequence) implements FromGroup {}
 
     /** All appends up to {@code sequence} are durable. */
     @Tag(3)

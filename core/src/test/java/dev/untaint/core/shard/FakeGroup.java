@@ -78,7 +78,7 @@ final class FakeGroup {
             case StreamMessage.KeysDrained drained -> throw new AssertionError("no directive asked for " + drained);
             case StreamMessage.Fetch fetch ->
                 send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch), StreamMessage.CopiedBase.NONE));
-            case StreamMessage.CheckReceipt _ -> {}
+            case StreamMessage.CheckReceipt _, StreamMessage.Follow _ -> {}
             case StreamMessage.ShardStatus status -> statuses.add(status);
             case StreamMessage.PolicyRequest request ->
                 throw new IllegalStateException("no policy explains " + request);

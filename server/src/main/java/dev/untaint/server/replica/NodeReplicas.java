@@ -9,13 +9,16 @@ import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardAddresses;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.host.PlacementFollower;
 import dev.untaint.core.loss.LogIds;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.replication.PeerTls;
@@ -56,6 +59,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final NodeHost host;
     private final LogNodeConfig config;
     private final LogNodeContext context;
+    private final PlacementFollower placement;
+    private final ShardAddresses.Receiver dispatcher = this::dispatchMessage;
     private final ShardInspections inspections;
     private final LossMonitor losses = new LossMonitor();
     private final boolean trackingEnabled;
@@ -74,6 +79,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         Topology initialTopology = clusterFile.toTopology();
         fileGroupCount = clusterFile.getLogGroupCount();
         Environment environment = host.getEnvironment();
+        placement = new PlacementFollower(environment.network(), host.getDirectory()::putMember);
         context = new LogNodeContext(
                 config.getNodeId(),
                 () -> getTopology(initialTopology),
@@ -126,6 +132,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         periodicCheck = host.getLoop().scheduleRepeatedly(CHECK_INTERVAL_MILLIS, () -> {
             followClusterFile();
             losses.logChange();
+            placement.sendHeartbeat(Integer.MAX_VALUE, null);
         });
     }
 
@@ -186,6 +193,14 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     @Override
     public void onMessage(int senderNodeId, Message message) {
+        if (message instanceof PlacementMessage.Update update) {
+            placement.onUpdate(senderNodeId, update);
+        } else {
+            context.shardAddresses().deliverMessage(senderNodeId, message, dispatcher);
+        }
+    }
+
+    private void dispatchMessage(int senderNodeId, Message message) {
         GroupMachine groupMachine = group;
         if (message instanceof ControlMessage && !NodeIds.isLogNode(senderNodeId)) {
             return; // A shard has no say in repairs.

@@ -48,7 +48,7 @@ class MessagePolicyTest {
      * or child, can pass.
      */
     private static Set<Class<?>> listPermittedTypes(int receiverId) {
-        MessagePolicy policy = new MessagePolicy(receiverId, shardId -> "service-" + shardId, (_, _) -> 0);
+        MessagePolicy policy = new MessagePolicy(receiverId, shardId -> "service-" + shardId, (_, _, _) -> 0);
         RandomGenerator random = new SplittableRandom(1);
         return Stream.generate(() -> RandomValues.createValue(Message.class, random))
                 .limit(10_000)

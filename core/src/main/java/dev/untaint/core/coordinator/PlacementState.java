@@ -1,0 +1,126 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.placement.Assignment;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.Move;
+import dev.untaint.core.placement.PlacementTable;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the metadata group's replicated state that holds the members, the assignments and the last moves. */
+public final class PlacementState {
+    private static final int MAX_MOVES = 200;
+
+    /** The state in a checkpoint. The counts include the moves that are no longer listed. */
+    public record Snapshot(PlacementTable.Delta table, List<Move> moves, long moveCount, long failoverCount) {}
+
+    private final PlacementTable table = new PlacementTable();
+    private final ArrayDeque<Move> moves = new ArrayDeque<>();
+    private long moveCount;
+    private long failoverCount;
+
+    PlacementState(@Nullable Snapshot snapshot) {
+        if (snapshot != null) {
+            table.applyDelta(snapshot.table);
+            moves.addAll(snapshot.moves);
+            moveCount = snapshot.moveCount;
+            failoverCount = snapshot.failoverCount;
+        }
+    }
+
+    Snapshot createSnapshot() {
+        return new Snapshot(table.createDelta(Stamp.ZERO), List.copyOf(moves), moveCount, failoverCount);
+    }
+
+    PlacementTable getTable() {
+        return table;
+    }
+
+    /** Returns the last moves, oldest first. */
+    Collection<Move> getMoves() {
+        return moves;
+    }
+
+    CommandResult apply(MetadataCommand.PlacementCommand command) {
+        return switch (command) {
+            case MetadataCommand.SaveMember(Member member) -> saveMember(member);
+            case MetadataCommand.SetMemberState(String name, Member.State state) -> setMemberState(name, state);
+            case MetadataCommand.SaveAssignments(List<Assignment> assignments, List<Move> newMoves) -> {
+                assignments.forEach(table::putAssignment);
+                newMoves.forEach(this::addMove);
+                yield new CommandResult.Accepted(0);
+            }
+        };
+    }
+
+    /** Returns why {@code member} cannot be saved, or an empty string. */
+    String findConflict(Member member) {
+        Member named = findMember(member.name());
+        Member previous = named != null ? named : table.findMember(member.nodeId());
+        if (!member.isWithinLimits()) {
+            return "a name or an address is too long, or the port is invalid";
+        } else if (previous == null) {
+            return member.nodeId() != Member.NONE || NodeIds.isJoinedNode(getNextJoinedNodeId())
+                    ? ""
+                    : "the limit of " + NodeIds.MAX_JOINED_NODES + " joined processes is reached; reuse a name";
+        } else if (previous.state() == Member.State.REMOVED) {
+            return "process " + previous.name() + " has been removed";
+        }
+        return named != null
+                        && previous.service().equals(member.service())
+                        && (member.nodeId() == Member.NONE
+                                ? NodeIds.isJoinedNode(previous.nodeId())
+                                : member.nodeId() == previous.nodeId())
+                ? ""
+                : "the name or id of " + member.name() + " belongs to node " + previous.name() + " of service "
+                        + previous.service();
+    }
+
+    private CommandResult saveMember(Member member) {
+        String conflict = findConflict(member);
+        if (!conflict.isEmpty()) {
+            return new CommandResult.Conflict(conflict);
+        }
+        Member previous = findMember(member.name());
+        int nodeId = previous != null
+                ? previous.nodeId()
+                : member.nodeId() != Member.NONE ? member.nodeId() : getNextJoinedNodeId();
+        table.putMember(member.withNodeId(nodeId).withState(previous == null ? Member.State.ACTIVE : previous.state()));
+        return new CommandResult.Accepted(nodeId);
+    }
+
+    private CommandResult setMemberState(String name, Member.State state) {
+        Member member = findMember(name);
+        if (member == null) {
+            return new CommandResult.NotFound("the cluster has no service process named " + name);
+        }
+        table.putMember(member.withState(state));
+        return new CommandResult.Accepted(0);
+    }
+
+    private @Nullable Member findMember(String name) {
+        return table.streamMembers()
+                .filter(member -> member.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private int getNextJoinedNodeId() {
+        return table.streamMembers()
+                .mapToInt(member -> member.nodeId() + 1)
+                .reduce(NodeIds.FIRST_JOINED_NODE, Math::max);
+    }
+
+    private void addMove(Move move) {
+        moveCount++;
+        failoverCount += move.failover() ? 1 : 0;
+        moves.add(move);
+        if (moves.size() > MAX_MOVES) {
+            moves.removeFirst();
+        }
+    }
+}

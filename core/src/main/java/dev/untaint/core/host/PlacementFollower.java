@@ -1,0 +1,54 @@
+package dev.untaint.core.host;
+
+import dev.untaint.core.cluster.Network;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.PlacementMessage;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.MemberReport;
+import dev.untaint.core.placement.PlacementTable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copy of the placement table, which its heartbeats keep current. It runs on the owner thread. */
+public final class PlacementFollower {
+    public static final long HEARTBEAT_MILLIS = 1_000;
+
+    private final Network network;
+    private final Consumer<Member> onMember;
+    private final PlacementTable table = new PlacementTable();
+    /** The leader that has answered the last heartbeat. */
+    private int leaderNodeId = Member.NONE;
+
+    /** {@code onMember} gets each member that is new or has changed. */
+    public PlacementFollower(Network network, Consumer<Member> onMember) {
+        this.network = network;
+        this.onMember = onMember;
+    }
+
+    public PlacementTable getTable() {
+        return table;
+    }
+
+    public void sendHeartbeat(int layoutVersion, @Nullable MemberReport report) {
+        var heartbeat = new PlacementMessage.Heartbeat(table.getVersion(), layoutVersion, report);
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            int nodeId = NodeIds.ofLogNode(NodeIds.METADATA_GROUP, replica);
+            if (leaderNodeId == Member.NONE || leaderNodeId == nodeId) {
+                network.send(nodeId, heartbeat);
+            }
+        }
+        leaderNodeId = Member.NONE;
+    }
+
+    /** Returns whether the table has changed. */
+    public boolean onUpdate(int senderNodeId, PlacementMessage.Update update) {
+        if (update.fromLeader()) {
+            leaderNodeId = senderNodeId;
+        }
+        boolean changed = table.applyDelta(update.delta());
+        if (changed) {
+            update.delta().members().forEach(onMember);
+        }
+        return changed;
+    }
+}

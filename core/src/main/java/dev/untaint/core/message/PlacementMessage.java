@@ -1,0 +1,30 @@
+package dev.untaint.core.message;
+
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.placement.MemberReport;
+import dev.untaint.core.placement.PlacementTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages by which nodes follow the placement table. Each may be lost, reordered or duplicated. Tags 105-111. */
+public sealed interface PlacementMessage extends Message {
+    /** Asks a replica of the metadata group for what is new. A log node sends no {@code report}. */
+    @Tag(105)
+    record Heartbeat(
+            Stamp tableVersion, int layoutVersion, @Nullable MemberReport report) implements PlacementMessage {}
+
+    /** The answer to a heartbeat, also sent on each change. {@code layoutChanges} is empty unless there are new ones. */
+    @Tag(106)
+    record Update(PlacementTable.Delta delta, List<LayoutChange> layoutChanges, boolean fromLeader)
+            implements PlacementMessage {}
+
+    /** The owner of a shard asks another process of its service to catch up, and to claim the stream at its release. */
+    @Tag(107)
+    record PrepareTakeover(int shardId) implements PlacementMessage {}
+
+    /** The answer of a process that follows the stream, and is not stopping. */
+    @Tag(108)
+    record TakeoverStatus(int shardId, boolean ready) implements PlacementMessage {}
+}

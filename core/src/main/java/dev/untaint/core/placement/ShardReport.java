@@ -1,0 +1,20 @@
+package dev.untaint.core.placement;
+
+/**
+ * The state of one shard in one process.
+ *
+ * @param writerEpoch 0 unless the process has opened the stream
+ * @param handedOver the previous owner asked this process to take over
+ */
+public record ShardReport(int shardId, Role role, long writerEpoch, boolean handedOver, long callsPerSecond) {
+    /** What the process does for the shard. */
+    public enum Role {
+        /** It follows the stream, and its store is far behind. */
+        CATCHING_UP,
+        /** It follows the stream, and could take over at once. */
+        STANDBY,
+        /** It asks for the stream, recovers, waits for a lease, or releases the stream. */
+        UNAVAILABLE,
+        SERVING
+    }
+}
