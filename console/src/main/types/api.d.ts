@@ -31,6 +31,7 @@ declare namespace Api {
     service: string | null;
     key: string | null;
     handler: string | null;
+    undone_by_repair?: string | null;
   }
   interface RequestDetails extends Request {
     input: unknown;
@@ -52,6 +53,7 @@ declare namespace Api {
     argument?: Value;
     result?: Value | boolean;
     request_id?: string;
+    effect_id?: string;
     service?: string;
     key?: string;
     handler?: string;
@@ -77,19 +79,29 @@ declare namespace Api {
     epoch: number;
     changes: FieldChange[];
   }
-  interface Selector {
+  interface TimeRange {
+    from: string | null;
+    to: string | null;
+  }
+
+  interface IdLists {
+    request_ids: string[];
+    trace_ids: string[];
+  }
+
+  interface Selector extends TimeRange {
     principal?: string;
-    from?: string;
-    to?: string;
+    include?: IdLists;
     service?: string;
     handler?: string;
-    request_ids?: string[];
     trace_ids?: string[];
     exclude?: { request_ids?: string[]; trace_ids?: string[]; handlers?: string[] };
   }
   interface Selection {
     matched_requests: number;
     excluded_requests: number;
+    undone_requests: number;
+    warnings: string[];
     unknown_request_ids: string[];
     unknown_trace_ids: string[];
   }
@@ -116,6 +128,7 @@ declare namespace Api {
       to: string;
       request_id_count: number | null;
       trace_id_count: number | null;
+      included_id_count: number | null;
       criteria: string | null;
     };
   }
@@ -235,6 +248,7 @@ declare namespace Api {
     service: string;
     key: string;
     kind: string;
+    effect_id: string | null;
     field: string | null;
     type: string | null;
     payload: unknown;

@@ -4,6 +4,7 @@ import static dev.untaint.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;
@@ -44,7 +45,24 @@ class RetentionTest {
             await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
             assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "early-attacker")
                             .requireFailure())
+                    .contains("past retention", "the oldest time that the history covers", "matched no command");
+            addToBalance(cluster, "early-attacker", 10_000);
+            assertThat(runCommand(
+                                    "repair",
+                                    "plan",
+                                    "--dir",
+                                    directory,
+                                    "--principal",
+                                    "early-attacker",
+                                    "--from",
+                                    "1h ago")
+                            .requireFailure())
                     .contains("past retention", "the oldest time that the history covers is");
+            RepairStatus retained = cluster.repair(Selector.ofPrincipal("early-attacker"));
+            assertThat(retained.getMarkedRequests()).isEqualTo(1);
+            assertThat(retained.json().path("warnings").toString())
+                    .contains("the selection starts at "
+                            + retained.json().at("/selector/from").asString());
 
             cluster.getNodes().stopNode("s0-0");
             Files.move(cluster.getClusterFile().getNode("s0-0").dataDirectory(), directory.resolve("lost-disk"));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -15,6 +16,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +47,9 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_SUMMARY_FAILURES = 30;
+
+    /** A body that is sent as it is, and not as JSON. */
+    private record GzipBody(byte[] bytes) {}
 
     private final HttpClient http;
     private final AtomicInteger urlIndex = new AtomicInteger();
@@ -84,6 +91,28 @@ public final class AdminClient implements AutoCloseable {
                 List.of(node.adminUrl()),
                 cluster.readAdminToken(),
                 Duration.ZERO);
+    }
+
+    /** Has the server read two times as people type them, such as {@code 5h ago}. */
+    public TimeRange parseTimeRange(@Nullable String from, @Nullable String to) throws InterruptedException {
+        return from == null && to == null
+                ? new TimeRange(null, null)
+                : Json.MAPPER.treeToValue(
+                        get(new Query("/v1/time-range")
+                                .add("from", from)
+                                .add("to", to)
+                                .toString()),
+                        TimeRange.class);
+    }
+
+    /** Has the server read a list, CSV or JSON with request ids or trace ids. */
+    public Selector.IdLists parseIdsFile(Path file) throws IOException, InterruptedException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream compressor = new GZIPOutputStream(bytes)) {
+            Files.copy(file, compressor);
+        }
+        return Json.MAPPER.treeToValue(
+                call("POST", "/v1/id-files", new GzipBody(bytes.toByteArray()), LIST_TIMEOUT), Selector.IdLists.class);
     }
 
     /** Returns how many commands {@code selector} matches, and which of its ids are unknown. */
@@ -305,6 +334,8 @@ public final class AdminClient implements AutoCloseable {
                 HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
         if (body == null) {
             request.method(method, BodyPublishers.noBody());
+        } else if (body instanceof GzipBody(byte[] bytes)) {
+            request.header("Content-Encoding", "gzip").method(method, BodyPublishers.ofByteArray(bytes));
         } else {
             request.header("Content-Type", "application/json")
                     .method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));

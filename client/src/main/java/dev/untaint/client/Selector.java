@@ -16,7 +16,11 @@ public record Selector(
         @Nullable List<String> traceIds,
         @Nullable String service,
         @Nullable String handler,
-        @Nullable Exclusions exclude) {
+        @Nullable Exclusions exclude,
+        @Nullable IdLists include) {
+    /** As {@code include}, requests and traces that are marked whatever the other members say. */
+    public record IdLists(List<String> requestIds, List<String> traceIds) {}
+
     /** Requests that are not marked, with their child requests. A handler is written as {@code service/handler}. */
     public record Exclusions(List<String> requestIds, List<String> traceIds, List<String> handlers) {}
 
@@ -27,6 +31,22 @@ public record Selector(
             @Nullable List<String> requestIds,
             @Nullable List<String> traceIds) {
         this(principal, from, to, requestIds, traceIds, null, null, null);
+    }
+
+    public Selector(
+            @Nullable String principal,
+            @Nullable Instant from,
+            @Nullable Instant to,
+            @Nullable List<String> requestIds,
+            @Nullable List<String> traceIds,
+            @Nullable String service,
+            @Nullable String handler,
+            @Nullable Exclusions exclude) {
+        this(principal, from, to, requestIds, traceIds, service, handler, exclude, null);
+    }
+
+    public Selector withInclusion(@Nullable IdLists ids) {
+        return new Selector(principal, from, to, requestIds, traceIds, service, handler, exclude, ids);
     }
 
     public static Selector ofPrincipal(String principal) {

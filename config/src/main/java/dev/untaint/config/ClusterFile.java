@@ -7,7 +7,6 @@ import dev.untaint.core.cluster.Topology;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -93,7 +92,7 @@ public record ClusterFile(
 
     public String readAdminToken() {
         try {
-            String token = Files.readString(adminTokenFile).strip();
+            String token = TextFiles.readString(adminTokenFile).strip();
             require(!token.isEmpty(), "admin_token_file %s is empty", adminTokenFile);
             return token;
         } catch (IOException e) {

@@ -5,10 +5,10 @@ import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.TextFiles;
 import dev.untaint.launcher.ClusterDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +46,10 @@ final class ConnectionOptions {
         }
         ClusterFile cluster = ClusterDirectory.open(directory.path).readClusterFile();
         try {
-            String token = Files.readString(tokenFile).strip();
+            String token = TextFiles.readString(tokenFile).strip();
             if (!token.matches("\\p{Graph}+")) {
-                throw new IllegalArgumentException(
-                        "--token-file " + tokenFile + " must hold one token and nothing else");
+                throw new IllegalArgumentException("--token-file " + tokenFile
+                        + " must hold one token and nothing else, in UTF-8 or with a byte order mark");
             }
             return new AdminClient(cluster, token);
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package dev.untaint.cli.incident;
 
-import dev.untaint.cli.selector.TimeConverter;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
@@ -43,9 +42,8 @@ public final class ContainCommand implements Callable<Integer> {
     @Option(
             names = "--from",
             paramLabel = "TIME",
-            converter = TimeConverter.class,
             description = "Its earlier requests taint nothing. Default: all retained history.")
-    @Nullable Instant from;
+    @Nullable String from;
 
     @Option(names = "--lift", description = "Ends the containment, and releases what it holds.")
     boolean lift;
@@ -97,7 +95,7 @@ public final class ContainCommand implements Callable<Integer> {
         }
         Map<String, Object> body = new HashMap<>(Map.of("principal", name));
         if (from != null) {
-            body.put("from", from.toString());
+            body.put("from", String.valueOf(admin.parseTimeRange(from, null).from()));
         }
         if (maxHeld != null) {
             body.put("max_held", maxHeld);

@@ -1,10 +1,12 @@
 package dev.untaint.cli.incident;
 
 import dev.untaint.cli.selector.RequestTerms;
+import dev.untaint.cli.selector.TimeOptions;
 import dev.untaint.cli.terminal.StepText;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Query;
+import dev.untaint.client.TimeRange;
 import dev.untaint.client.UrlPaths;
 import java.io.PrintWriter;
 import java.util.List;
@@ -29,6 +31,18 @@ public final class FindCommand {
         @Nullable String traceId;
     }
 
+    /** The filters of a key's history. */
+    static final class KeyFilters {
+        @Mixin
+        TimeOptions times;
+
+        @Option(names = "--field", paramLabel = "NAME", description = "Only what read or wrote this field.")
+        @Nullable String field;
+
+        @Option(names = "--writes", description = "Only writes.")
+        boolean writes;
+    }
+
     @Command(name = "requests", description = "Lists the commands that satisfy every option, oldest first.")
     int findRequests(@Mixin ConnectionOptions options, @Mixin Filters filters, @Mixin ListOptions list)
             throws InterruptedException {
@@ -37,16 +51,22 @@ public final class FindCommand {
                 .add("principal", terms.principal)
                 .add("trace_id", filters.traceId)
                 .add("service", terms.service)
-                .add("handler", terms.handler)
-                .add("from", terms.from)
-                .add("to", terms.to);
+                .add("handler", terms.handler);
         try (AdminClient admin = options.createAdminClient()) {
             boolean found = list.printList(
                     options,
                     admin,
-                    query.toString(),
+                    addRange(query, terms.times.parseRange(admin)),
                     rows -> options.printRows(
-                            rows, "request_id", "time", "principal", "service", "handler", "key", "trace_id"));
+                            rows,
+                            "request_id",
+                            "time",
+                            "principal",
+                            "service",
+                            "handler",
+                            "key",
+                            "trace_id",
+                            "undone_by_repair"));
             return found ? ExitCode.OK : options.fail("no command matches");
         }
     }
@@ -68,22 +88,27 @@ public final class FindCommand {
     int showKeyHistory(
             @Mixin ConnectionOptions options,
             @Mixin ListOptions list,
-            @Option(names = "--field", paramLabel = "NAME", description = "Only this field.") @Nullable String field,
+            @Mixin KeyFilters filters,
             @Parameters(paramLabel = "SERVICE") String service,
             @Parameters(paramLabel = "KEY") String key)
             throws InterruptedException {
-        String path = new Query("/v1/key-history")
+        Query query = new Query("/v1/key-history")
                 .add("service", service)
                 .add("key", key)
-                .add("field", field)
-                .toString();
+                .add("field", filters.field)
+                .add("writes", filters.writes ? true : null);
         Consumer<JsonNode> printer =
                 options.json ? options::printJson : record -> printRecord(options.getOut(), record);
         try (AdminClient admin = options.createAdminClient()) {
+            String path = addRange(query, filters.times.parseRange(admin));
             return list.printList(options, admin, path, rows -> rows.forEach(printer))
                     ? ExitCode.OK
-                    : options.fail("the history has no step on that key");
+                    : options.fail("the history has no such step on that key");
         }
+    }
+
+    private static String addRange(Query query, TimeRange range) {
+        return query.add("from", range.from()).add("to", range.to()).toString();
     }
 
     private static void printCallTree(PrintWriter out, JsonNode request) {

@@ -72,9 +72,9 @@ public final class RepairCommand {
             @Mixin SelectorOptions selection,
             @Option(names = "--no-preview", description = "Prints only the counts.") boolean noPreview)
             throws InterruptedException {
-        Selector selector = selection.toSelector();
         try (AdminClient admin = options.createAdminClient()) {
-            if (selector.requestIds() != null || selector.traceIds() != null || selector.exclude() != null) {
+            Selector selector = selection.toSelector(admin);
+            if (!selector.equals(new Selector(selector.principal(), selector.from(), selector.to(), null, null))) {
                 printSelection(options, admin.checkSelection(selector));
             }
             String id = admin.createRepair(selector, false);
@@ -82,6 +82,7 @@ public final class RepairCommand {
             if (status.isPlanned() && status.getMarkedRequests() == 0) {
                 admin.cancelRepair(id);
                 StatusPrinter.printStatus(options, admin.getRepair(id));
+                status.json().path("warnings").forEach(warning -> options.printNote("warning: " + warning.asString()));
                 return options.fail("the selector matched no command that is not already undone");
             }
             StatusPrinter.printStatus(options, status);
@@ -210,6 +211,11 @@ public final class RepairCommand {
                 options.printNote("warning: unknown %s ids (%,d): %s%s"
                         .formatted(kind, ids.size(), names, ids.size() > MAX_NAMED_IDS ? ", ..." : ""));
             }
+        }
+        selection.path("warnings").forEach(warning -> options.printNote("warning: " + warning.asString()));
+        if (selection.path("undone_requests").asLong() > 0) {
+            options.printNote("Commands that are already undone: %,d"
+                    .formatted(selection.path("undone_requests").asLong()));
         }
         options.printNote("Selected commands: %,d, after %,d were excluded"
                 .formatted(

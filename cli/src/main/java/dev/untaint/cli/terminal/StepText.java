@@ -9,12 +9,15 @@ public final class StepText {
     private StepText() {}
 
     public static String describeRequest(JsonNode request) {
-        return "%s  %s by %s at %s"
+        return "%s  %s by %s at %s%s"
                 .formatted(
                         getText(request, "request_id"),
                         describeCall(request),
                         request.path("principal"),
-                        getText(request, "time"));
+                        getText(request, "time"),
+                        request.hasNonNull("undone_by_repair")
+                                ? ", undone by repair " + getText(request, "undone_by_repair")
+                                : "");
     }
 
     public static String describeCall(JsonNode call) {

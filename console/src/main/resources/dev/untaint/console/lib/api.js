@@ -27,15 +27,18 @@ export class ApiError extends Error {
 /**
  * Returns a successful response, whose body is still unread. A refusal of the session's token ends the session.
  * @param {string} target
- * @param {{method?: string, body?: object, signal?: AbortSignal, token?: string, timeoutMillis?: number}} [options]
+ * @param {{method?: string, body?: object, gzipBody?: ArrayBuffer, signal?: AbortSignal, token?: string, timeoutMillis?: number}} [options]
  */
-export async function sendRequest(target, { method = "GET", body, signal, token, timeoutMillis } = {}) {
+export async function sendRequest(target, { method = "GET", body, gzipBody, signal, token, timeoutMillis } = {}) {
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(), timeoutMillis ?? RESPONSE_TIMEOUT_MILLIS);
   const response = await fetch(`v1${target}`, {
     method,
-    headers: { Authorization: `Bearer ${token ?? getToken()}`, "Content-Type": "application/json" },
-    body: body && JSON.stringify(body),
+    headers: {
+      Authorization: `Bearer ${token ?? getToken()}`,
+      ...(gzipBody ? { "Content-Encoding": "gzip" } : { "Content-Type": "application/json" }),
+    },
+    body: gzipBody ?? (body && JSON.stringify(body)),
     cache: "no-store",
     signal: AbortSignal.any(signal ? [signal, timeout.signal] : [timeout.signal]),
   })

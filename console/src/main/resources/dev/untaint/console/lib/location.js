@@ -26,3 +26,13 @@ export function navigateTo(path, query) {
 export function replaceQuery(query) {
   history.replaceState(null, "", `#${appendQuery(`/${parseLocation().segments.join("/")}`, query)}`);
 }
+
+/** Stores a value with this entry of the browser's history, until its query is replaced. @param {string} name @param {unknown} value */
+export function saveViewState(name, value) {
+  history.replaceState({ ...history.state, [name]: value }, "");
+}
+
+/** Returns the value that this entry had before the user left or reloaded it. @param {string} name */
+export function getViewState(name) {
+  return history.state?.[name];
+}

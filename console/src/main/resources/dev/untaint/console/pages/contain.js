@@ -1,5 +1,5 @@
 import { ApiError, getJson, postJson } from "../lib/api.js";
-import { parseTime } from "../lib/time.js";
+import { parseTimeRange } from "../lib/input.js";
 import { createAsyncView, createSlot } from "../ui/async-view.js";
 import { openConfirmation } from "../ui/dialog.js";
 import { createButton, createFields, createForm } from "../ui/forms.js";
@@ -131,7 +131,11 @@ export function renderContainPage({ query, signal, isOperator }) {
     content: createFields(FIELDS, query),
     submitLabel: "Contain",
     style: "destructive",
-    onSubmit: ({ principal, from }) => containPrincipal({ principal, from: parseTime(from) }, signal).then(showList),
+    async onSubmit(values) {
+      const { from } = await parseTimeRange(values, signal);
+      await containPrincipal({ principal: values.principal, from }, signal);
+      showList();
+    },
   });
   showList();
   return [

@@ -1,9 +1,8 @@
 import { navigateTo } from "../lib/location.js";
-import { addToDraft, draft, removeFromDraft, splitList } from "../lib/selector.js";
-import { parseTime } from "../lib/time.js";
+import { addToDraft, draft, removeFromDraft, updateDraft } from "../lib/selector.js";
 import { createButton, createField, createForm, TIME_RANGE_FIELDS } from "../ui/forms.js";
 import { createCard, createEmptyState, createHeading, createToolbar } from "../ui/layout.js";
-import { createPagedList, createQueryView } from "../ui/list.js";
+import { createPagedList, createQueryView, createTimeRangeView } from "../ui/list.js";
 import { REQUEST_COLUMNS } from "../ui/table.js";
 import { createLink } from "../ui/text.js";
 
@@ -16,41 +15,47 @@ const SEARCH_FIELDS = [
   { name: "trace_id", label: "Trace id" },
 ];
 
-/** Toggles a request in a list of the Select page's draft. @param {string} label @param {string} listName @param {string} requestId */
-export function createDraftToggle(label, listName, requestId) {
-  const isListed = () => splitList(draft[listName])?.includes(requestId) ?? false;
-  const toggleRequest = () => {
-    if (isListed()) removeFromDraft(listName, requestId);
-    else addToDraft(listName, [requestId]);
-    button.ariaPressed = String(isListed());
-  };
-  const button = createButton(label, toggleRequest, { subject: requestId });
-  button.ariaPressed = String(isListed());
-  return button;
+/** The lists of the Select page's draft that name requests. A toggle puts a request in at most one of them. */
+const TOGGLE_LABELS = { request_ids: "Add to selection", excluded_request_ids: "Exclude" };
+
+/** @param {string} requestId */
+export function createDraftToggles(requestId) {
+  /** @param {string} listName */
+  const isListed = (listName) => draft[listName]?.includes(requestId) ?? false;
+  const listNames = Object.keys(TOGGLE_LABELS);
+  /** @param {string} listName */
+  function toggleRequest(listName) {
+    const wasListed = isListed(listName);
+    for (const name of listNames) removeFromDraft(name, requestId);
+    if (!wasListed) addToDraft(listName, [requestId]);
+    showStates();
+  }
+  const buttons = Object.entries(TOGGLE_LABELS).map(([name, label]) =>
+    createButton(label, () => toggleRequest(name), { subject: requestId }),
+  );
+  const showStates = () =>
+    buttons.forEach((button, index) => (button.ariaPressed = String(isListed(listNames[index]))));
+  showStates();
+  return buttons;
 }
 
 /** @type {Column<Api.Request>[]} */
 const COLUMNS = [
   ...REQUEST_COLUMNS,
   {
-    title: "Legitimate?",
-    render: (request) => createDraftToggle("Exclude", "excluded_request_ids", request.request_id),
+    title: "Selection",
+    render: (request) => createToolbar(createDraftToggles(request.request_id)),
   },
 ];
 
-/** @param {Record<string, string>} values @param {AbortSignal} signal @param {boolean} isOperator */
-function renderResults(values, signal, isOperator) {
-  if (!Object.values(values).some(Boolean)) {
-    return createEmptyState('Enter what you know: a principal, a trace id, or a time such as "15m ago".');
-  }
-  const { trace_id: traceId, ...terms } = values;
-  const range = { from: parseTime(values.from), to: parseTime(values.to) };
+/** @param {Record<string, string>} values @param {Api.TimeRange} range @param {AbortSignal} signal @param {boolean} isOperator */
+function renderResults(values, range, signal, isOperator) {
   const selectResults = () => {
-    Object.assign(draft, terms, { from: range.from ?? "", to: range.to ?? "", trace_ids: traceId, request_ids: "" });
+    updateDraft({ ...values, from: range.from ?? "", to: range.to ?? "" });
     navigateTo("/select");
   };
   const actions = createToolbar(
-    Boolean(values.principal || traceId) && createButton("Select these requests", selectResults),
+    Boolean(values.principal || values.trace_id) && createButton("Select these requests", selectResults),
     isOperator &&
       values.principal !== "" &&
       createLink("Contain this principal", "/contain", { principal: values.principal, from: range.from }, "button"),
@@ -70,7 +75,9 @@ export function renderFindPage(context) {
     onSubmit: ({ id }) => navigateTo(`/requests/${encodeURIComponent(id.trim())}`),
   });
   const search = createQueryView(context, SEARCH_FIELDS, "Search", (values, signal) =>
-    renderResults(values, signal, context.isOperator),
+    Object.values(values).some(Boolean)
+      ? createTimeRangeView(signal, values, (range) => renderResults(values, range, signal, context.isOperator))
+      : createEmptyState('Enter what you know: a principal, a trace id, or a time such as "15m ago".'),
   );
   return [
     createHeading("Find", "Search the recorded commands, and open one to see what it read and wrote.", lookupForm),

@@ -1,5 +1,6 @@
+import { TIME_RANGE_FIELDS } from "../ui/forms.js";
 import { createCard, createEmptyState, createHeading } from "../ui/layout.js";
-import { createPagedList, createQueryView } from "../ui/list.js";
+import { createPagedList, createQueryView, createTimeRangeView } from "../ui/list.js";
 import { renderOperation, renderRestoredField } from "../ui/operations.js";
 import { HANDLER_COLUMN, PRINCIPAL_COLUMN, REQUEST_COLUMN, TIME_COLUMN } from "../ui/table.js";
 
@@ -8,6 +9,8 @@ const FIELDS = [
   { name: "service", label: "Service", isRequired: true },
   { name: "key", label: "Key", isRequired: true },
   { name: "field", label: "Field", placeholder: "all fields" },
+  { name: "writes", label: "Operations", options: { "": "reads and writes", true: "only writes" } },
+  ...TIME_RANGE_FIELDS,
 ];
 
 /** @type {Column<Api.Step | Api.Compensation>[]} */
@@ -31,7 +34,9 @@ const COLUMNS = [
 export function renderKeyHistoryPage(context) {
   const view = createQueryView(context, FIELDS, "Show history", (values, signal) =>
     values.service && values.key
-      ? createPagedList(signal, { path: "/key-history", columns: COLUMNS, emptyText: "" }, values)
+      ? createTimeRangeView(signal, values, (range) =>
+          createPagedList(signal, { path: "/key-history", columns: COLUMNS, emptyText: "" }, { ...values, ...range }),
+        )
       : createEmptyState("Enter a service and a key."),
   );
   return [

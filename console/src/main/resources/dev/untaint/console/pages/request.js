@@ -14,7 +14,7 @@ import {
   renderTime,
   renderValue,
 } from "../ui/text.js";
-import { createDraftToggle } from "./find.js";
+import { createDraftToggles } from "./find.js";
 
 const MAX_INDENT_DEPTH = 16;
 
@@ -55,6 +55,15 @@ function renderRequest(request) {
     Input: renderValue(request.input),
   });
   return [
+    request.undone_by_repair &&
+      createNotice(
+        "warning",
+        "This request was undone by ",
+        createLink(`repair ${request.undone_by_repair}`, `/repairs/${request.undone_by_repair}/explain`, {
+          request_id: request.request_id,
+        }),
+        ". Its writes below no longer apply.",
+      ),
     createCard("Details", null, properties),
     createCard(
       "Call tree",
@@ -67,11 +76,7 @@ function renderRequest(request) {
 
 /** @param {PageContext} context */
 export function renderRequestPage({ segments: [id = ""], signal }) {
-  const actions = [
-    createDraftToggle("Add to selection", "request_ids", id),
-    createDraftToggle("Exclude", "excluded_request_ids", id),
-    createLink("Review selection", "/select", {}, "button"),
-  ];
+  const actions = [createDraftToggles(id), createLink("Review selection", "/select", {}, "button")];
   return [
     createHeading(["Request ", renderText(id)], null, actions),
     createAsyncView(signal, () => getJson(`/requests/${id}`, {}, signal), renderRequest),

@@ -1,7 +1,7 @@
 import { postJson } from "../lib/api.js";
-import { parseIdsFile } from "../lib/ids-file.js";
+import { parseIdsFile, parseTimeRange } from "../lib/input.js";
 import { navigateTo } from "../lib/location.js";
-import { addToDraft, clearDraft, createSelector, draft } from "../lib/selector.js";
+import { addToDraft, clearDraft, createSelector, draft, updateDraft } from "../lib/selector.js";
 import { createElement, replaceContent } from "../ui/dom.js";
 import { createButton, createFields, createForm, getFormValues, TIME_RANGE_FIELDS } from "../ui/forms.js";
 import {
@@ -22,6 +22,7 @@ const TERM_FIELDS = [
   { name: "service", label: "Service" },
   { name: "handler", label: "Handler" },
   ...TIME_RANGE_FIELDS,
+  { name: "trace_id", label: "Trace id" },
 ];
 
 /** @type {Field[]} */
@@ -45,25 +46,24 @@ const EXCLUSION_FIELDS = [
 /** A file input that appends the file's ids to a list field of its form. @param {string} label @param {string} namePrefix */
 function createIdsFileInput(label, namePrefix) {
   const input = createElement("input", { type: "file", "aria-label": label });
-  const status = createElement("small", {}, "A plain list, or CSV with a request_id or trace_id column.");
+  const status = createElement("small", {}, "A plain list, or CSV or JSON with request_id or trace_id.");
   input.addEventListener("change", async () => {
     const file = input.files?.[0];
     if (!file) return;
     try {
-      const { holdsTraceIds, ids } = parseIdsFile(new Uint8Array(await file.arrayBuffer()));
-      const name = namePrefix + (holdsTraceIds ? "trace_ids" : "request_ids");
-      addToDraft(name, ids);
-      const list = /** @type {HTMLTextAreaElement} */ (input.form?.elements.namedItem(name));
-      list.value = draft[name];
-      list.dispatchEvent(new Event("input", { bubbles: true }));
-      replaceContent(
-        status,
-        createNotice("success", `Added ${formatQuantity(ids.length, holdsTraceIds ? "trace id" : "request id")}.`),
-      );
+      const lists = Object.entries(await parseIdsFile(file)).filter(([, ids]) => ids.length > 0);
+      for (const [name, ids] of lists) {
+        addToDraft(namePrefix + name, ids);
+        const list = /** @type {HTMLTextAreaElement} */ (input.form?.elements.namedItem(namePrefix + name));
+        list.value = draft[namePrefix + name];
+        list.dispatchEvent(new Event("input", { bubbles: true }));
+      }
+      const counts = lists.map(([name, ids]) => formatQuantity(ids.length, name.replace("_ids", " id")));
+      replaceContent(status, createNotice("success", `Added ${counts.join(" and ")}.`));
     } catch (error) {
-      input.value = "";
       replaceContent(status, renderError(error));
     }
+    input.value = "";
   });
   return createElement("label", { class: "field" }, createElement("span", {}, label), input, status);
 }
@@ -90,11 +90,13 @@ function renderSelection(selector, selection, isOperator) {
     createDescriptionList("metrics", {
       "Requests to mark": formatCount(selection.matched_requests),
       Excluded: formatCount(selection.excluded_requests),
+      "Already undone": selection.undone_requests > 0 && formatCount(selection.undone_requests),
     }),
+    selection.warnings.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
     unknownIds.length > 0 &&
       createNotice("warning", `${formatQuantity(unknownIds.length, "unknown id")}: `, renderText(listedIds)),
     selection.matched_requests === 0
-      ? createNotice("warning", "No command matches. Check the spelling and the time range.")
+      ? createNotice("warning", "No command is left to mark. Check the spelling and the time range.")
       : isOperator
         ? createPlanForm(selector)
         : createNotice("info", "Planning a repair needs an operator token."),
@@ -102,7 +104,7 @@ function renderSelection(selector, selection, isOperator) {
 }
 
 /** @param {PageContext} context */
-export function renderSelectPage({ isOperator }) {
+export function renderSelectPage({ isOperator, signal }) {
   const result = createElement("div", { class: "stack" });
   /** @param {Field[]} fields */
   const createRow = (fields) => createElement("div", { class: "inline" }, createFields(fields, draft));
@@ -111,6 +113,11 @@ export function renderSelectPage({ isOperator }) {
       "Mark as malicious",
       "A command is marked if it satisfies every field that is filled in.",
       createRow(TERM_FIELDS),
+      createElement(
+        "p",
+        { class: "muted" },
+        "These ids are marked too. Without a principal or trace id above, the other fields narrow them.",
+      ),
       createRow(ID_FIELDS),
       createIdsFileInput("File of ids", ""),
     ),
@@ -126,7 +133,7 @@ export function renderSelectPage({ isOperator }) {
   /** @param {Record<string, string>} values */
   async function countMatches(values) {
     const submittedEditCount = editCount;
-    const selector = createSelector(values);
+    const selector = createSelector(values, await parseTimeRange(values, signal));
     const selection = await postJson("/selections", { selector });
     if (editCount !== submittedEditCount) return;
     replaceContent(result, renderSelection(selector, selection, isOperator));
@@ -147,7 +154,7 @@ export function renderSelectPage({ isOperator }) {
   // An edit removes the result, so that only a selector that was counted can be planned.
   form.addEventListener("input", () => {
     editCount++;
-    Object.assign(draft, getFormValues(form));
+    updateDraft(getFormValues(form));
     replaceContent(result, null);
   });
   return [createHeading("Select", "Choose the requests to undo. Untaint finds what depended on them."), form, result];

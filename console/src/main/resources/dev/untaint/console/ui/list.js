@@ -1,6 +1,8 @@
 // Paged lists of the admin API, with their filters and exports.
 
-import { replaceQuery } from "../lib/location.js";
+import { ApiError } from "../lib/api.js";
+import { parseTimeRange } from "../lib/input.js";
+import { getViewState, replaceQuery, saveViewState } from "../lib/location.js";
 import { loadPage } from "../lib/paging.js";
 import { createAsyncView, createSlot } from "./async-view.js";
 import { createElement } from "./dom.js";
@@ -21,7 +23,7 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
   const slot = createSlot(signal);
   const isFiltered = Object.values(query).some(Boolean);
   /** The start of each page up to the current one. @type {{cursor: string | null, rowIndex: number}[]} */
-  const starts = [{ cursor: null, rowIndex: 0 }];
+  const starts = [...(getViewState(path) ?? [{ cursor: null, rowIndex: 0 }])];
   const position = createElement("span", { class: "muted position", role: "status" });
   const firstButton = createButton("First", () => showPage(1));
   const previousButton = createButton("Previous", () => showPage(Math.max(1, starts.length - 1)));
@@ -30,8 +32,9 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
   let nextStart = null;
 
   /** @param {number} pageNumber */
-  function showPage(pageNumber) {
+  function showPage(pageNumber, isRestored = false) {
     starts.length = pageNumber;
+    saveViewState(path, starts);
     const { cursor, rowIndex } = starts[pageNumber - 1];
     nextStart = null;
     position.textContent = "";
@@ -41,7 +44,11 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
     slot.show((pageSignal) =>
       createAsyncView(
         pageSignal,
-        () => load(path, query, cursor, pageSignal),
+        () =>
+          load(path, query, cursor, pageSignal).catch((error) => {
+            if (isRestored && error instanceof ApiError && error.code === "stale_cursor") showPage(1);
+            throw error;
+          }),
         (page) => {
           onPage?.(page);
           return [renderGaps("This list is incomplete", page), renderPage(page, rowIndex)];
@@ -67,7 +74,7 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
     );
   }
 
-  showPage(1);
+  showPage(starts.length, true);
   const toolbar = createToolbar(firstButton, previousButton, nextButton, position, createExportButtons(path, query));
   return createElement("div", { class: "stack" }, toolbar, slot.element);
 }
@@ -111,4 +118,12 @@ export function createChoiceFilter(name, label, values) {
     label,
     options: { "": "any", ...Object.fromEntries(values.map((value) => [value, value.replaceAll("_", " ")])) },
   };
+}
+
+/**
+ * Renders content once the server has read the fields From and To.
+ * @param {AbortSignal} signal @param {Record<string, string>} values @param {(range: Api.TimeRange) => Content} render
+ */
+export function createTimeRangeView(signal, values, render) {
+  return createAsyncView(signal, () => parseTimeRange(values, signal), render);
 }

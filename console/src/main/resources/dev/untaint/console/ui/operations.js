@@ -2,7 +2,15 @@
 
 import { createElement } from "./dom.js";
 import { createBadge } from "./layout.js";
-import { renderHandler, renderKeyLink, renderMuted, renderRequestLink, renderText, renderValue } from "./text.js";
+import {
+  renderHandler,
+  renderId,
+  renderKeyLink,
+  renderMuted,
+  renderRequestLink,
+  renderText,
+  renderValue,
+} from "./text.js";
 
 /** @param {string} kind @param {Content} description */
 function createLine(kind, description) {
@@ -53,6 +61,11 @@ export function renderOperation(operation) {
         renderKeyLink(operation),
       ]);
     case "emit":
-      return createLine("effect", [renderField(operation.type), renderValue(operation.payload)]);
+      return createLine("effect", [
+        renderId(operation.effect_id),
+        " ",
+        renderField(operation.type),
+        renderValue(operation.payload),
+      ]);
   }
 }

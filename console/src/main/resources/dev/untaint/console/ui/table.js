@@ -5,6 +5,7 @@ import { createBadge, createEmptyState } from "./layout.js";
 import {
   formatCount,
   renderHandler,
+  renderId,
   renderKeyLink,
   renderPrincipalLink,
   renderRequestLink,
@@ -53,8 +54,11 @@ export const KEY_COLUMN = { title: "Key", render: renderKeyLink };
 /** @type {Column<{status: string}>} */
 export const STATUS_COLUMN = { title: "Status", render: (row) => createBadge(row.status) };
 
-/** @type {Column<{request_id: string | null}>} */
-export const REQUEST_COLUMN = { title: "Request", render: (row) => renderRequestLink(row.request_id) };
+/** @type {Column<{request_id: string | null, undone_by_repair?: string | null}>} */
+export const REQUEST_COLUMN = {
+  title: "Request",
+  render: (row) => [renderRequestLink(row.request_id), row.undone_by_repair && [" ", createBadge("undone")]],
+};
 
 /** @type {Column<{time: string | null}>} */
 export const TIME_COLUMN = { title: "Time", render: (row) => renderTime(row.time) };
@@ -74,5 +78,6 @@ export const EFFECT_COLUMNS = [
   SERVICE_COLUMN,
   createTextColumn("Type", "type"),
   { title: "Payload", render: (row) => renderValue(row.payload) },
+  { title: "Effect", render: (row) => renderId(row.effect_id) },
   REQUEST_COLUMN,
 ];

@@ -64,6 +64,11 @@ export function createLink(content, path, query, className) {
   return createElement("a", { href: `#${appendQuery(path, query)}`, class: className }, content);
 }
 
+/** @param {string | null | undefined} id */
+export function renderId(id) {
+  return createElement("code", { class: "id" }, id);
+}
+
 /** @param {string | null | undefined} requestId */
 export function renderRequestLink(requestId) {
   return requestId ? createLink(requestId, `/requests/${encodeURIComponent(requestId)}`, {}, "id") : renderText(null);

@@ -29,11 +29,14 @@ final class AccessControl {
     static final String SCHEME = "Bearer ";
     static final String ROOT_NAME = "root";
 
-    /** The one POST that changes nothing. */
+    static final String ID_FILES_PATH = "/v1/id-files";
     static final String SELECTIONS_PATH = "/v1/selections";
 
     /** Only nodes, which have the root token, make the calls under this path. */
     static final String INTERNAL_PATH = "/v1/internal/";
+
+    /** A POST to these changes nothing. */
+    private static final List<String> READ_ONLY_PATHS = List.of(ID_FILES_PATH, SELECTIONS_PATH);
 
     /** RFC 9110, 11.4. */
     private static final Pattern SCHEME_FORMAT = Pattern.compile("^(?i)bearer +");
@@ -120,7 +123,7 @@ final class AccessControl {
                 && !identity.name.equals(ROOT_NAME)) {
             throw new ApiException(HttpStatus.FORBIDDEN, "forbidden", "the call needs the root token");
         }
-        if (!context.method().equals(HandlerType.GET) && !context.path().equals(SELECTIONS_PATH)) {
+        if (!context.method().equals(HandlerType.GET) && !READ_ONLY_PATHS.contains(context.path())) {
             requireOperator(context);
         }
     }

@@ -1,10 +1,12 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.core.selection.SelectionException;
 import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.replica.NodeReplicas;
 import dev.untaint.transport.ProcessLimits;
 import io.javalin.Javalin;
@@ -17,11 +19,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** The HTTP server of a log node: authentication, error responses and health. Each call has a virtual thread. */
@@ -63,6 +68,11 @@ public final class AdminServer implements AutoCloseable {
 
     private void registerRoutes(RoutesConfig routes, Supplier<ClusterFile> cluster) {
         new AccessControl(services).register(routes);
+        routes.beforeMatched("/v1/*", context -> {
+            if (!context.path().startsWith(AccessControl.INTERNAL_PATH)) {
+                QueryCheck.checkCall(context);
+            }
+        });
         routes.get("/health/live", context -> Json.respond(context, Map.of("status", "live")));
         routes.get(
                 "/metrics",
@@ -77,6 +87,7 @@ public final class AdminServer implements AutoCloseable {
         new ResubmissionEndpoints(services).register(routes);
         new ResubmissionLists(services).register(routes);
         new SearchEndpoints(services).register(routes);
+        new InputEndpoints(services).register(routes);
         new LookupEndpoints(services).register(routes);
         new ExplainEndpoint(services).register(routes);
         new ChildEndpoints(services).register(routes);
@@ -137,6 +148,17 @@ public final class AdminServer implements AutoCloseable {
             case UnrecognizedPropertyException error ->
                 ApiException.createInvalid("unknown member " + error.getPropertyName() + "; expected one of "
                         + error.getKnownPropertyIds());
+            case SelectionException error ->
+                switch (error.getReason()) {
+                    case INVALID -> ApiException.createInvalid(String.valueOf(error.getMessage()));
+                    case EXPIRED -> ApiException.createExpired(String.valueOf(error.getMessage()));
+                };
+            case MismatchedInputException error
+            when !error.getPath().isEmpty() ->
+                ApiException.createInvalid(error.getPath().stream()
+                        .map(JacksonException.Reference::getPropertyName)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.joining(".", "the member ", " has a value of the wrong type")));
             case JacksonException error ->
                 ApiException.createInvalid("malformed JSON body: " + error.getOriginalMessage());
             default -> {

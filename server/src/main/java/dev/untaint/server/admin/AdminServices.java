@@ -3,11 +3,17 @@ package dev.untaint.server.admin;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.replica.NodeReplicas;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** What the endpoints of one node share. Every part is thread-safe. */
 record AdminServices(
@@ -40,6 +46,17 @@ record AdminServices(
 
     ReportMemory createReportMemory() {
         return new ReportMemory(replicas.getContext().tracerBudget());
+    }
+
+    /** Opens the history of this node's group, or throws 503 if the node does not lead it. */
+    GroupHistory openHistory() {
+        return local.readGroup(GroupHistory::new);
+    }
+
+    /** Returns the test of a call's filters {@code names}, or throws 400 if it names a service that is unknown. */
+    Predicate<JsonNode> createFilter(Context context, List<String> names) {
+        checkService(context.queryParam("service"));
+        return Parameters.createFilter(context, names);
     }
 
     Topology getTopology() {

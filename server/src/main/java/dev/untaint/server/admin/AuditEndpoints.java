@@ -5,6 +5,7 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class AuditEndpoints {
     private static final String EXPORTS_PATH = AccessControl.INTERNAL_PATH + "exports";
     private static final int MAX_SCANNED_ENTRIES = 10_000;
+    private static final List<String> FILTERS = List.of("actor", "action", "target");
     private static final List<String> COLUMNS =
             List.of("sequence", "time", "actor", "action", "target", "details", "outcome");
 
@@ -36,11 +38,14 @@ final class AuditEndpoints {
     }
 
     void register(RoutesConfig routes) {
-        routes.get("/v1/audit", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listEntries));
+        routes.get(
+                "/v1/audit",
+                routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listEntries),
+                QueryCheck.acceptList(FILTERS));
         routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
-        routes.before("/v1/history", context -> recordClusterExport(context, "history"));
+        routes.beforeMatched("/v1/history", context -> recordClusterExport(context, "history"));
         for (String list : List.of("requests", "key-history")) {
-            routes.before("/v1/" + list, context -> {
+            routes.beforeMatched("/v1/" + list, context -> {
                 if (!Lists.isPaged(context)) {
                     recordClusterExport(context, list);
                 }
@@ -77,7 +82,7 @@ final class AuditEndpoints {
     }
 
     private void listEntries(Context context) throws Exception {
-        Predicate<JsonNode> filter = Parameters.createFilter(context, List.of("actor", "action", "target"));
+        Predicate<JsonNode> filter = Parameters.createFilter(context, FILTERS);
         Lists.respond(context, COLUMNS, (cursor, limit) -> readPage(cursor, limit, filter));
     }
 

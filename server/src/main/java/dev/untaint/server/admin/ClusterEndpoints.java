@@ -5,6 +5,7 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -48,7 +49,8 @@ final class ClusterEndpoints {
     void register(RoutesConfig routes) {
         routes.get(
                 "/v1/status",
-                routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus));
+                routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus),
+                QueryCheck.accept("group"));
         routes.get(
                 "/v1/coordinator",
                 routing.onCoordinator(
@@ -60,7 +62,8 @@ final class ClusterEndpoints {
                 routing.byGroup(
                         CHECKPOINT_TIMEOUT,
                         this::createCheckpoint,
-                        routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)));
+                        routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)),
+                QueryCheck.accept("group"));
         routes.get(
                 "/v1/counters",
                 context -> Json.respond(

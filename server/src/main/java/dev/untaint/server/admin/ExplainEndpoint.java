@@ -10,6 +10,7 @@ import dev.untaint.server.admin.format.HistoryJson;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.RequestRows;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -62,7 +63,8 @@ final class ExplainEndpoint {
     void register(RoutesConfig routes) {
         routes.get(
                 "/v1/repairs/{id}/explain",
-                services.routing().byGroup(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain));
+                services.routing().byGroup(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain),
+                QueryCheck.accept("request_id", "service", "key", "field", "group"));
         routes.post(
                 AccessControl.INTERNAL_PATH + "repairs/{id}/" + LINKS_PART,
                 services.routing().onGroup(this::listCandidates));
@@ -70,6 +72,9 @@ final class ExplainEndpoint {
 
     private void explain(Context context) throws Exception {
         long repairId = RepairEndpoints.getRepairId(context);
+        if (context.queryParam("request_id") != null && context.queryParamMap().size() > 1) {
+            throw ApiException.createInvalid("give either request_id, or service, key and field");
+        }
         int group = context.queryParam("request_id") != null
                 ? 0
                 : services.getOwner(Parameters.require(context, "service"), Parameters.require(context, "key"))

@@ -10,6 +10,7 @@ import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.HistoryJson;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -36,9 +37,15 @@ final class HistoryEndpoints {
 
     void register(RoutesConfig routes) {
         Routing routing = services.routing();
-        routes.get("/v1/history", routing.asGroupList(this::prepareLines));
-        routes.get("/v1/history/offsets", routing.onGroup(this::getOffsets));
-        routes.get("/v1/history/page", routing.onGroup(this::getPage));
+        routes.get(
+                "/v1/history",
+                routing.asGroupList(this::prepareLines),
+                QueryCheck.accept("group", "shard_ids", "compression"));
+        routes.get("/v1/history/offsets", routing.onGroup(this::getOffsets), QueryCheck.accept("group"));
+        routes.get(
+                "/v1/history/page",
+                routing.onGroup(this::getPage),
+                QueryCheck.accept("group", "from_offset", "to_offset", "trace_ids"));
     }
 
     private History readHistory() {

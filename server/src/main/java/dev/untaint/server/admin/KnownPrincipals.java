@@ -70,7 +70,7 @@ final class KnownPrincipals {
 
     private void searchGroup(Context context) {
         String principal = Parameters.require(context, "principal");
-        History history = GroupHistory.open(services).getHistory();
+        History history = services.openHistory().getHistory();
         boolean[] found = {false};
         history.find(Index.PRINCIPAL, Terms.ofPrincipal(principal), 0, history.getEndOffset(), stored -> {
             found[0] = stored.record() instanceof StreamRecord.Step step

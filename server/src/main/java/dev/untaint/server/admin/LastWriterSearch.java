@@ -10,11 +10,13 @@ import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.selection.GroupHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the last member of a closure that wrote a field. It reads the field's newest writes first, and beyond a limit
@@ -48,8 +50,7 @@ final class LastWriterSearch {
     long findWriter() {
         new GroupHistory(source.history(), source.topology())
                 .visitBackward(
-                        Index.FIELD,
-                        Terms.ofField(service, key, field),
+                        Map.of(Index.FIELD, Terms.ofField(service, key, field)),
                         true,
                         closure.firstOffset(),
                         closure.endOffset(),

@@ -82,7 +82,7 @@ final class LayoutEndpoints {
     }
 
     private MetadataCommand parseGroupRequest(Context context) {
-        int group = requireMember("group", readBody(context, GroupRequest.class).group);
+        int group = requireMember("group", Json.readBody(context, GroupRequest.class).group);
         if (cluster.get().getLogNodes(group).isEmpty()) {
             throw ApiException.createNotFound("the coordinator's cluster file has no log group " + group);
         }
@@ -90,13 +90,13 @@ final class LayoutEndpoints {
     }
 
     private MetadataCommand parseMoveRequest(Context context) {
-        MoveRequest request = readBody(context, MoveRequest.class);
+        MoveRequest request = Json.readBody(context, MoveRequest.class);
         return new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(
                 getNode(requireMember("node", request.node)).shardId(), requireMember("group", request.group)));
     }
 
     private MetadataCommand parseShardRequest(Context context) {
-        ShardRequest request = readBody(context, ShardRequest.class);
+        ShardRequest request = Json.readBody(context, ShardRequest.class);
         ServiceNodeConfig node = getNode(requireMember("node", request.node));
         Topology topology = readStatus().topology();
         int namedId = request.source == null ? -1 : getNode(request.source).shardId();
@@ -114,10 +114,6 @@ final class LayoutEndpoints {
                 .findFirst()
                 .orElseThrow(() ->
                         ApiException.createNotFound("the coordinator's cluster file has no service node " + name));
-    }
-
-    private static <T> T readBody(Context context, Class<T> type) {
-        return requireMember("a JSON object", Json.MAPPER.readValue(context.bodyAsBytes(), type));
     }
 
     private static <T> T requireMember(String name, @Nullable T value) {

@@ -9,6 +9,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.core.trace.ClosureScan;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RequestRows;
@@ -108,14 +109,16 @@ final class MemberScan {
         private void addStep(ShardInfo shard, StreamRecord.Step step) {
             int index = findMember(step.request().id());
             if (step.input() != null && step.request().parentId() == Ids.NONE && needsRow(index)) {
-                addRow(index, RequestRows.describeStep(shard, step, undoneOnly));
+                addRow(index, RequestRows.createRow(FoundRequest.ofStep(shard, step), undoneOnly));
             }
             long writeCount = 0;
             for (Op op : step.ops()) {
                 if (op instanceof Op.Write) {
                     writeCount++;
                 } else if (op instanceof Op.Send send && needsRow(findMember(send.childId()))) {
-                    addRow(findMember(send.childId()), RequestRows.describeChild(step.request(), send, undoneOnly));
+                    addRow(
+                            findMember(send.childId()),
+                            RequestRows.createRow(FoundRequest.ofChild(step.request(), send), undoneOnly));
                 }
             }
             if (!undoneOnly && index >= 0 && writeCount > 0) {

@@ -4,7 +4,11 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.selection.Resolution;
+import dev.untaint.core.selection.SelectorResolver;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RepairStatusJson;
@@ -15,6 +19,7 @@ import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class RepairEndpoints {
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1024;
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1_500);
+    private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private record CreateRequest(
@@ -39,17 +45,25 @@ final class RepairEndpoints {
 
     private record SelectionRequest(@Nullable SelectorJson selector) {}
 
+    private record SelectionJson(
+            long matchedRequests,
+            long undoneRequests,
+            long excludedRequests,
+            List<String> unknownRequestIds,
+            List<String> unknownTraceIds,
+            List<String> warnings) {}
+
     private final LeaderClient leaders;
     private final LocalReplicas local;
     private final Routing routing;
-    private final SelectorResolver resolver;
+    private final AdminServices services;
     private final ProgressEstimator estimator = new ProgressEstimator();
 
     RepairEndpoints(AdminServices services) {
         leaders = services.leaders();
         local = services.local();
         routing = services.routing();
-        resolver = new SelectorResolver(services);
+        this.services = services;
     }
 
     void register(RoutesConfig routes) {
@@ -82,16 +96,35 @@ final class RepairEndpoints {
 
     private void checkSelection(Context context) throws Exception {
         SelectorJson selector = requireSelector(Json.readBody(context, SelectionRequest.class).selector);
+        long nowMillis = local.getClusterTimeMillis();
+        Resolution result = createResolver(selector, nowMillis).resolve(selector.toSelection(nowMillis));
         Json.respond(
                 context,
-                resolver.resolve(selector, local.getClusterTimeMillis()).counts());
+                new SelectionJson(
+                        result.markedIds().length,
+                        result.undoneCount(),
+                        result.excludedCount(),
+                        Arrays.stream(result.unknownRequestIds())
+                                .mapToObj(Ids::formatRequestId)
+                                .toList(),
+                        result.unknownTraceIds().stream().map(TraceId::toString).toList(),
+                        result.warnings()));
+    }
+
+    private SelectorResolver createResolver(SelectorJson terms, long nowMillis) {
+        services.checkService(terms.service());
+        return new SelectorResolver(
+                new Lookups(services.groups()),
+                nowMillis,
+                services.replicas().getContext().retentionMillis());
     }
 
     private void routeCreation(Context context) throws Exception {
         CreateRequest request = Json.readBody(context, CreateRequest.class);
-        Duration timeout = requireSelector(request.selector).needsResolution()
-                ? SelectorResolver.TIMEOUT
-                : LeaderClient.LONG_TIMEOUT;
+        Duration timeout =
+                requireSelector(request.selector).toSelection(Long.MAX_VALUE).needsResolution()
+                        ? RESOLUTION_TIMEOUT
+                        : LeaderClient.LONG_TIMEOUT;
         routing.onCoordinator(timeout, _ -> createRepair(context, request)).handle(context);
     }
 
@@ -106,11 +139,7 @@ final class RepairEndpoints {
         long nowMillis = local.getAgreedTimeMillis();
         long digest =
                 UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
-        Selector selector = terms.toSelector(nowMillis);
-        if (terms.needsResolution()) {
-            local.submit(new MetadataCommand.Barrier()); // Only the coordinator spends time on the resolution.
-            selector = resolver.resolve(terms, nowMillis).selector();
-        }
+        Selector selector = createResolver(terms, nowMillis).createSelector(terms.toSelection(nowMillis));
         String criteria = terms.describeCriteria();
         ObjectNode details =
                 RepairStatusJson.describeSelector(selector, criteria).put("apply", request.apply);

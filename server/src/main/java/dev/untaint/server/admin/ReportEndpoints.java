@@ -1,10 +1,13 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.RowFile;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,6 +31,14 @@ import tools.jackson.databind.node.ObjectNode;
 final class ReportEndpoints {
     /** Marks each row of an incomplete stream, because a saved file has no headers. */
     private static final String INCOMPLETE_COLUMN = "list_incomplete";
+
+    private static final List<String> EFFECT_STATUSES = Stream.concat(
+                    Json.formatConstants(Stream.concat(
+                                    Stream.of(EffectStatus.values()),
+                                    Stream.of(InspectionMessage.EffectState.values())))
+                            .stream(),
+                    Stream.of("not_evaluated"))
+            .toList();
 
     /** Produces the JSON of each row of a list. */
     private interface LineSource {
@@ -50,15 +62,37 @@ final class ReportEndpoints {
     void register(RoutesConfig routes) {
         for (RepairList list : RepairList.values()) {
             Handler readPage = routing.onCoordinator(LeaderClient.LONG_TIMEOUT, context -> readPage(context, list));
-            routes.get("/v1/repairs/{id}/" + list.getPath(), context -> {
-                if (Lists.isPaged(context)) {
-                    readPage.handle(context);
-                } else {
-                    streamList(context, list);
-                }
-            });
+            routes.get(
+                    "/v1/repairs/{id}/" + list.getPath(),
+                    context -> {
+                        checkFilters(context, list);
+                        if (Lists.isPaged(context)) {
+                            readPage.handle(context);
+                        } else {
+                            streamList(context, list);
+                        }
+                    },
+                    QueryCheck.acceptList(list.getFilters()).add("compression", "group"));
         }
-        routes.get("/v1/repairs/{id}/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
+        routes.get(
+                "/v1/repairs/{id}/summary",
+                routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary),
+                QueryCheck.accept("refresh"));
+    }
+
+    /** Refuses a value that no row can have, before the list is computed. */
+    private void checkFilters(Context context, RepairList list) {
+        services.checkService(context.queryParam("service"));
+        Parameters.checkChoice(context, "marked", List.of("true", "false"));
+        Parameters.checkChoice(context, "status", EFFECT_STATUSES);
+        if ((Routing.isGroupCall(context) || context.queryParam("compression") != null)
+                && (Lists.isPaged(context) || needsRows(context, list))) {
+            throw ApiException.createInvalid("group and compression apply only to JSON Lines without filters");
+        }
+    }
+
+    private static boolean needsRows(Context context, RepairList list) {
+        return Lists.isCsv(context) || list.getFilters().stream().anyMatch(name -> context.queryParam(name) != null);
     }
 
     /** Returns the status of the repair, or throws unless the groups' leaders hold its closure. */
@@ -95,8 +129,7 @@ final class ReportEndpoints {
 
     private void streamList(Context context, RepairList list) throws Exception {
         long repairId = RepairEndpoints.getRepairId(context);
-        boolean needsRows =
-                Lists.isCsv(context) || list.getFilters().stream().anyMatch(name -> context.queryParam(name) != null);
+        boolean needsRows = needsRows(context, list);
         // No group alone can describe the members, so one group's part of the requests has only their ids.
         boolean isGroupPart =
                 !needsRows && Routing.isGroupCall(context) && list != RepairList.EXPOSED && list != RepairList.UNDONE;

@@ -5,10 +5,12 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.List;
@@ -25,6 +27,12 @@ final class ResubmissionLists {
     private static final String WITHHELD = "resubmission/withheld";
     private static final String WORKLIST = "resubmission/worklist";
     private static final List<String> COMMON_COLUMNS = List.of("original_request_id", "request_id", "service", "key");
+    private static final List<String> REASONS = Stream.concat(
+                    Json.formatConstants(Stream.concat(
+                                    Stream.of(ResubmissionResult.SkipReason.values()), Stream.of(Outcome.values())))
+                            .stream(),
+                    Stream.of(FinalResults.DESCENDANT_FAILED, ""))
+            .toList();
 
     private final AdminServices services;
 
@@ -47,12 +55,17 @@ final class ResubmissionLists {
                 (shard, record) -> record.kind().needsSignOff()
                         ? convertWithheld(shard, record).put("status", Json.formatConstant(record.kind()))
                         : null);
+        registerList(routes, REQUESTS, "handler", "status", "reason");
+        registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
+    }
+
+    private void registerList(RoutesConfig routes, String name, String... ownColumns) {
+        List<String> columns =
+                Stream.concat(COMMON_COLUMNS.stream(), Stream.of(ownColumns)).toList();
         routes.get(
-                "/v1/repairs/{id}/" + REQUESTS,
-                context -> streamList(context, REQUESTS, List.of("handler", "status", "reason")));
-        routes.get(
-                "/v1/repairs/{id}/" + WITHHELD,
-                context -> streamList(context, WITHHELD, List.of("kind", "field", "effect_id", "type", "payload")));
+                "/v1/repairs/{id}/" + name,
+                context -> streamList(context, name, columns),
+                QueryCheck.acceptList(columns));
     }
 
     private <T extends StreamRecord.RepairRecord> void registerPart(
@@ -71,16 +84,17 @@ final class ResubmissionLists {
     }
 
     /** Every column is also a filter. */
-    private void streamList(Context context, String name, List<String> ownColumns) throws Exception {
+    private void streamList(Context context, String name, List<String> columns) throws Exception {
+        Parameters.checkChoice(context, "status", List.of("completed", "failed", "skipped"));
+        Parameters.checkChoice(context, "kind", Json.formatConstants(Stream.of(WithheldKind.values())));
+        Parameters.checkChoice(context, "reason", REASONS);
+        Predicate<JsonNode> filter = services.createFilter(context, columns);
         long repairId = RepairEndpoints.getRepairId(context);
         if (Lists.isPaged(context)) {
             throw ApiException.createInvalid("the list " + name + " has no pages; omit limit and cursor");
         }
         ReportEndpoints.requireClosure(services.leaders(), repairId);
         AuditEndpoints.recordExport(services.leaders(), context, repairId, name);
-        List<String> columns =
-                Stream.concat(COMMON_COLUMNS.stream(), ownColumns.stream()).toList();
-        Predicate<JsonNode> filter = Parameters.createFilter(context, columns);
         Lists.RowSource merged = services.groups().merge(GroupReportEndpoints.getPath(repairId, name));
         Lists.RowSource rows = name.equals(REQUESTS) ? FinalResults.selectRows(merged) : merged;
         Lists.stream(

@@ -1,16 +1,19 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.history.Index;
-import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.StoredRecord;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.core.selection.KeyHistorySearch;
+import dev.untaint.core.selection.RequestSearch;
+import dev.untaint.core.selection.RootCallFilter;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.RequestRows;
+import dev.untaint.server.admin.format.SelectorJson;
 import dev.untaint.server.admin.format.StepPage;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -21,6 +24,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -30,8 +35,23 @@ import tools.jackson.databind.node.ObjectNode;
 final class SearchEndpoints {
     private static final String REQUESTS_PATH = "/v1/requests";
     private static final String KEY_HISTORY_PATH = "/v1/key-history";
-    private static final List<String> STEP_COLUMNS =
-            List.of("position", "type", "time", "request_id", "principal", "handler", "ops", "epoch", "changes");
+    private static final List<String> REQUEST_FILTERS =
+            List.of("principal", "trace_id", "service", "handler", "from", "to");
+    private static final List<String> KEY_FILTERS = List.of("service", "key", "field", "writes", "from", "to");
+    private static final List<String> REQUEST_COLUMNS = Stream.concat(
+                    RequestRows.COLUMNS.stream(), Stream.of(RequestRows.UNDOING_REPAIR_COLUMN))
+            .toList();
+    private static final List<String> STEP_COLUMNS = List.of(
+            "position",
+            "type",
+            "time",
+            "request_id",
+            "principal",
+            "handler",
+            "ops",
+            "epoch",
+            "changes",
+            RequestRows.UNDOING_REPAIR_COLUMN);
 
     /** In a cursor, which has one offset for each group: the group has no more matches. */
     private static final String END = "end";
@@ -40,6 +60,12 @@ final class SearchEndpoints {
     private static final Comparator<JsonNode> CALL_ORDER = Comparator.<JsonNode, int[]>comparing(
                     SearchEndpoints::parseCallPath, Arrays::compare)
             .thenComparingLong(step -> step.path("position").asLong());
+
+    /** {@code offset} is that of the request's record. */
+    private record Match(long offset, ObjectNode request) {}
+
+    /** {@code nextOffset} is null at the end of the search. */
+    private record GroupPage(List<Match> matches, @Nullable Long nextOffset) {}
 
     private final AdminServices services;
     private final GroupCalls groups;
@@ -51,24 +77,57 @@ final class SearchEndpoints {
 
     void register(RoutesConfig routes) {
         Routing routing = services.routing();
-        routes.get(REQUESTS_PATH, routing.byGroup(LeaderClient.LONG_TIMEOUT, this::searchGroup, this::listRequests));
+        routes.get(
+                REQUESTS_PATH,
+                routing.byGroup(LeaderClient.LONG_TIMEOUT, this::searchGroup, this::listRequests),
+                QueryCheck.acceptList(REQUEST_FILTERS).add("group"));
         routes.get(REQUESTS_PATH + "/{id}", this::showRequest);
         routes.get(
                 KEY_HISTORY_PATH,
-                routing.byGroup(LeaderClient.LONG_TIMEOUT, this::readKeyHistory, this::listKeyHistory));
+                routing.byGroup(LeaderClient.LONG_TIMEOUT, this::readKeyHistory, this::listKeyHistory),
+                QueryCheck.acceptList(KEY_FILTERS).add("group"));
     }
 
     private void searchGroup(Context context) {
         long offset = Parameters.parseCount("cursor", Parameters.require(context, "cursor"));
-        Json.respond(
-                context,
-                new RequestSearch(context).search(GroupHistory.open(services), offset, Lists.getLimit(context)));
+        int limit = Lists.getLimit(context);
+        RequestSearch search = new RequestSearch(
+                parseSelector(context),
+                new RootCallFilter(context.queryParam("service"), context.queryParam("handler")));
+        GroupHistory history = services.openHistory();
+        List<Match> matches = new ArrayList<>();
+        BooleanSupplier isTimedOut = Lists.startPageTimer();
+        OptionalLong nextOffset = search.searchPage(
+                history,
+                offset,
+                (found, foundOffset) -> matches.add(
+                        new Match(foundOffset, addUndoingRepair(history, RequestRows.createRow(found, false)))),
+                () -> matches.size() == limit || isTimedOut.getAsBoolean());
+        Json.respond(context, new GroupPage(matches, nextOffset.isPresent() ? nextOffset.getAsLong() : null));
+    }
+
+    private static Selector parseSelector(Context context) {
+        String traceText = context.queryParam("trace_id");
+        String from = context.queryParam("from");
+        String to = context.queryParam("to");
+        Selector selector = new Selector(
+                context.queryParam("principal"),
+                from == null ? 0 : SelectorJson.parseTime("from", from),
+                to == null ? Long.MAX_VALUE : SelectorJson.parseTime("to", to),
+                null,
+                traceText == null ? null : List.of(SelectorJson.parseTraceId("trace_id", traceText)));
+        SelectorJson.checkOrder(selector.fromMillis(), selector.toMillis());
+        return selector;
+    }
+
+    private static ObjectNode addUndoingRepair(GroupHistory history, ObjectNode row) {
+        return RequestRows.addUndoingRepair(row, history.findUndoingRepairId(Json.getRequestId(row, "request_id")));
     }
 
     private void listRequests(Context context) throws Exception {
         services.checkService(context.queryParam("service"));
-        String target = REQUESTS_PATH + "?" + Parameters.copy(context, RequestSearch.FILTERS);
-        Lists.respond(context, RequestRows.COLUMNS, (cursor, limit) -> searchCluster(target, cursor, limit));
+        String target = REQUESTS_PATH + "?" + Parameters.copy(context, REQUEST_FILTERS);
+        Lists.respond(context, REQUEST_COLUMNS, (cursor, limit) -> searchCluster(target, cursor, limit));
     }
 
     private Lists.Page searchCluster(String target, @Nullable String cursor, int limit) throws InterruptedException {
@@ -78,17 +137,16 @@ final class SearchEndpoints {
                 || !offsets.stream().allMatch(offset -> offset.matches("\\d+|" + END))) {
             throw ApiException.createInvalid("cursor is invalid: " + cursor);
         }
-        List<RequestSearch.Result> results =
-                groups.callAll(group -> offsets.get(group).equals(END)
-                        ? new RequestSearch.Result(List.of(), null)
-                        : groups.get(
-                                group,
-                                target + "&limit=" + limit + "&cursor=" + offsets.get(group),
-                                RequestSearch.Result.class,
-                                LeaderClient.LONG_TIMEOUT));
+        List<GroupPage> results = groups.callAll(group -> offsets.get(group).equals(END)
+                ? new GroupPage(List.of(), null)
+                : groups.get(
+                        group,
+                        target + "&limit=" + limit + "&cursor=" + offsets.get(group),
+                        GroupPage.class,
+                        LeaderClient.LONG_TIMEOUT));
         List<ObjectNode> rows = takeOldest(results, limit);
         for (int group = 0; group < results.size(); group++) {
-            RequestSearch.Result result = results.get(group);
+            GroupPage result = results.get(group);
             offsets.set(
                     group,
                     result.matches().isEmpty()
@@ -99,10 +157,10 @@ final class SearchEndpoints {
     }
 
     /** Merges the groups' matches, and removes from them those that it returns. */
-    private static List<ObjectNode> takeOldest(List<RequestSearch.Result> results, int limit) {
+    private static List<ObjectNode> takeOldest(List<GroupPage> results, int limit) {
         List<ObjectNode> rows = new ArrayList<>();
         while (rows.size() < limit) {
-            Optional<RequestSearch.Result> oldest = results.stream()
+            Optional<GroupPage> oldest = results.stream()
                     .filter(result -> !result.matches().isEmpty())
                     .min(Comparator.comparing(
                             result -> Json.getText(result.matches().getFirst().request(), "request_id")));
@@ -152,8 +210,7 @@ final class SearchEndpoints {
 
     private void listKeyHistory(Context context) throws Exception {
         ShardInfo owner = services.getOwner(Parameters.require(context, "service"), Parameters.require(context, "key"));
-        String target =
-                KEY_HISTORY_PATH + "?" + Parameters.copy(context, List.of("service", "key", "field")) + "&limit=";
+        String target = KEY_HISTORY_PATH + "?" + Parameters.copy(context, KEY_FILTERS) + "&limit=";
         Lists.respond(context, STEP_COLUMNS, (cursor, limit) -> {
             String position = cursor == null ? "" : "&cursor=" + Parameters.parseCount("cursor", cursor);
             return groups.get(owner.group(), target + limit + position, Lists.Page.class, LeaderClient.LONG_TIMEOUT);
@@ -161,30 +218,22 @@ final class SearchEndpoints {
     }
 
     private void readKeyHistory(Context context) {
-        String service = Parameters.require(context, "service");
-        String key = Parameters.require(context, "key");
-        String field = context.queryParam("field");
+        Selector range = parseSelector(context);
+        KeyHistorySearch search = new KeyHistorySearch(
+                Parameters.require(context, "service"),
+                Parameters.require(context, "key"),
+                context.queryParam("field"),
+                Parameters.isTrue(context, "writes"),
+                range.fromMillis(),
+                range.toMillis());
         String cursor = context.queryParam("cursor");
-        GroupHistory history = GroupHistory.open(services);
+        GroupHistory history = services.openHistory();
         StepPage page = new StepPage(services.getTopology(), Lists.getLimit(context));
-        long term = field == null ? Terms.ofKey(service, key) : Terms.ofField(service, key, field);
         long toOffset = cursor == null ? Long.MAX_VALUE : Parameters.parseCount("cursor", cursor);
-        history.visitBackward(field == null ? Index.KEY : Index.FIELD, term, false, 0, toOffset, stored -> {
-            if (history.getShard(stored).service().equals(service) && key.equals(findKey(stored.record()))) {
-                page.offer(stored);
-            }
-            return page.findFirstRefused() == null;
-        });
-        StoredRecord next = page.findFirstRefused();
+        OptionalLong next = search.searchPage(history, toOffset, page::offer, Lists.startPageTimer());
+        page.getRows().stream().filter(row -> row.has("request_id")).forEach(row -> addUndoingRepair(history, row));
         Json.respond(
-                context, new Lists.Page(page.getRows(), next == null ? null : Long.toString(next.offset() + 1), null));
-    }
-
-    private static @Nullable String findKey(StreamRecord record) {
-        return switch (record) {
-            case StreamRecord.Step step -> step.key();
-            case StreamRecord.Compensated compensated -> compensated.key();
-            default -> null;
-        };
+                context,
+                new Lists.Page(page.getRows(), next.isPresent() ? Long.toString(next.getAsLong()) : null, null));
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.server.admin;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.InspectionMessage.Counters;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.QueryCheck;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -60,7 +61,8 @@ final class ThroughputEndpoint {
                         .byGroup(
                                 LeaderClient.SHORT_TIMEOUT,
                                 this::sampleGroup,
-                                context -> Json.respond(context, measureThroughput())));
+                                context -> Json.respond(context, measureThroughput())),
+                QueryCheck.accept("group"));
     }
 
     /** Only the leader asks, since it has a connection to each shard already. */

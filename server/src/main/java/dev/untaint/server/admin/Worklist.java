@@ -4,6 +4,7 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.trace.BudgetedIdSet;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.Json;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,6 +29,10 @@ final class Worklist {
     static final Comparator<Category> CATEGORY_ORDER = Comparator.comparing(Category::service)
             .thenComparing(Category::type)
             .thenComparing(Category::status);
+
+    static final List<String> STATUSES = Json.formatConstants(Stream.concat(
+            Stream.of(EffectStatus.IRREVERSIBLE, EffectStatus.UNKNOWN, EffectStatus.COMPENSATION_FAILED),
+            Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff)));
 
     private static final Set<String> SETTLED_STATUSES =
             Set.of(Json.formatConstant(EffectStatus.CANCELLED), Json.formatConstant(EffectStatus.COMPENSATED));

@@ -9,6 +9,7 @@ import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.Arrays;
@@ -57,7 +58,10 @@ final class WorklistEndpoints {
 
     void register(RoutesConfig routes) {
         Routing routing = services.routing();
-        routes.get(PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listItems));
+        routes.get(
+                PATH,
+                routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listItems),
+                QueryCheck.acceptList(RepairList.EFFECTS.getFilters()).add("open"));
         routes.get(PATH + "/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
         routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
     }
@@ -88,9 +92,11 @@ final class WorklistEndpoints {
 
     private void listItems(Context context) throws Exception {
         WorklistView view = createView(context, getWorklist(context));
-        boolean openOnly = Parameters.isTrue(context, "open");
-        Predicate<JsonNode> filter = Parameters.createFilter(context, RepairList.EFFECTS.getFilters())
-                .and(row -> !openOnly || !row.hasNonNull("sign_off"));
+        Parameters.checkChoice(context, "status", Worklist.STATUSES);
+        boolean open = Parameters.isTrue(context, "open");
+        boolean anyState = context.queryParam("open") == null;
+        Predicate<JsonNode> filter = services.createFilter(context, RepairList.EFFECTS.getFilters())
+                .and(row -> anyState || open != row.hasNonNull("sign_off"));
         if (!Lists.isPaged(context)) {
             local.submit(
                     context,

@@ -17,6 +17,7 @@ export function describeSelector({ selector }) {
     selector.criteria !== null && [renderText(selector.criteria), ", "],
     selector.from !== null && ["from ", renderTime(selector.from), " "],
     ["until ", renderTime(selector.to)],
+    selector.included_id_count !== null && `, and ${formatQuantity(selector.included_id_count, "added id")}`,
   ];
 }
 

@@ -6,7 +6,7 @@ import { createButton } from "../../ui/forms.js";
 import { createBadge, createCard, createDescriptionList, createNotice, createToolbar } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList, createPagedList } from "../../ui/list.js";
 import { HANDLER_COLUMN, KEY_COLUMN, SERVICE_COLUMN, STATUS_COLUMN } from "../../ui/table.js";
-import { formatCount, renderMuted, renderRequestLink, renderText, renderValue } from "../../ui/text.js";
+import { formatCount, renderMuted, renderRequestLink, renderText, renderValue, renderId } from "../../ui/text.js";
 
 const DEFAULT_REQUESTS_PER_SECOND = 500;
 
@@ -53,7 +53,10 @@ const WITHHELD_COLUMNS = [
   KEY_COLUMN,
   {
     title: "Field or effect",
-    render: (row) => (row.type ? [renderText(row.type), " ", renderValue(row.payload)] : renderText(row.field)),
+    render: (row) =>
+      row.type
+        ? [renderId(row.effect_id), " ", renderText(row.type), " ", renderValue(row.payload)]
+        : renderText(row.field),
   },
 ];
 

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -19,7 +20,7 @@ public final class Lists {
     /** A page ends early once it has this many bytes, or has taken this long. */
     static final int MAX_PAGE_BYTES = 4 << 20;
 
-    public static final Duration MAX_PAGE_DURATION = Duration.ofMillis(250);
+    private static final Duration MAX_PAGE_DURATION = Duration.ofMillis(250);
 
     private static final int DEFAULT_PAGE_ROWS = 100;
 
@@ -41,7 +42,17 @@ public final class Lists {
     private Lists() {}
 
     public static boolean isPaged(Context context) {
-        return context.queryParam("limit") != null || context.queryParam("cursor") != null;
+        boolean isPaged = context.queryParam("limit") != null || context.queryParam("cursor") != null;
+        if (isCsv(context) && isPaged) {
+            throw ApiException.createInvalid("format=csv has all rows; omit limit and cursor");
+        }
+        return isPaged;
+    }
+
+    /** Returns a test for the end of a page that starts now. */
+    public static BooleanSupplier startPageTimer() {
+        long deadlineNanos = System.nanoTime() + MAX_PAGE_DURATION.toNanos();
+        return () -> System.nanoTime() - deadlineNanos > 0;
     }
 
     public static boolean isCsv(Context context) {

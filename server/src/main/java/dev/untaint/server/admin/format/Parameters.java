@@ -2,6 +2,7 @@ package dev.untaint.server.admin.format;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.selection.RootCallFilter;
 import io.javalin.http.Context;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,16 @@ public final class Parameters {
     }
 
     public static boolean isTrue(Context context, String name) {
+        checkChoice(context, name, List.of("true", "false"));
         return "true".equals(context.queryParam(name));
+    }
+
+    /** Throws 400 if the call has the parameter with another value than {@code choices}, which would match nothing. */
+    public static void checkChoice(Context context, String name, List<String> choices) {
+        String value = context.queryParam(name);
+        if (value != null && !choices.contains(value)) {
+            throw ApiException.createInvalid(name + " must be one of " + choices + ", but is " + value);
+        }
     }
 
     /** Parses a number that is not negative. */
@@ -57,9 +67,20 @@ public final class Parameters {
         for (String name : names) {
             String expected = context.queryParam(name);
             if (expected != null) {
-                filter = filter.and(row -> expected.equals(Json.getText(row, name)));
+                filter = filter.and(createCondition(name, expected));
             }
         }
         return filter;
+    }
+
+    private static Predicate<JsonNode> createCondition(String name, String expected) {
+        if (name.equals("handler")) {
+            RootCallFilter filter = new RootCallFilter(null, expected);
+            return row -> filter.matches(Json.getText(row, "service"), Json.getText(row, name));
+        } else if (name.endsWith("request_id") && !expected.isEmpty()) {
+            long id = parseRequestId(expected);
+            return row -> Json.getRequestId(row, name) == id;
+        }
+        return row -> expected.equals(Json.getText(row, name));
     }
 }

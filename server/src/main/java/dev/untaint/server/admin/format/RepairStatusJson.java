@@ -4,7 +4,9 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.selection.SelectorResolver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,7 @@ public final class RepairStatusJson {
                     .put("planned_requests", plan.counts().taintedRequests());
         }
         List<String> warnings = new ArrayList<>(activityWarnings);
+        SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
         if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
             warnings.add("the selector matches no command");
         }
@@ -80,12 +83,19 @@ public final class RepairStatusJson {
     public static ObjectNode describeSelector(Selector selector, String criteria) {
         long[] requestIds = selector.requestIds();
         List<TraceId> traceIds = selector.traceIds();
+        Inclusion include = selector.include();
         return Json.createObject()
                 .put("principal", selector.principal())
                 .put("from", selector.fromMillis() == 0 ? null : Json.formatTime(selector.fromMillis()))
                 .put("to", Json.formatTime(selector.toMillis()))
                 .put("request_id_count", requestIds == null ? null : (Integer) requestIds.length)
                 .put("trace_id_count", traceIds == null ? null : (Integer) traceIds.size())
+                .put(
+                        "included_id_count",
+                        include == null
+                                ? null
+                                : (Integer) (include.requestIds().length
+                                        + include.traceIds().size()))
                 .put("criteria", criteria.isEmpty() ? null : criteria);
     }
 }

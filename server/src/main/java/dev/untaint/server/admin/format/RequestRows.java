@@ -1,13 +1,13 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.selection.FoundRequest;
+import dev.untaint.core.selection.GroupHistory;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,6 +15,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RequestRows {
     public static final List<String> COLUMNS =
             List.of("request_id", "parent_request_id", "principal", "trace_id", "time", "service", "key", "handler");
+
+    public static final String UNDOING_REPAIR_COLUMN = "undone_by_repair";
+
+    private static final byte[] NO_INPUT = {};
 
     private RequestRows() {}
 
@@ -26,26 +30,46 @@ public final class RequestRows {
                 .put("time", Json.formatTime(Ids.getTimeMillis(requestId)));
     }
 
-    /** Returns a row with what every step says of its request, and with the root call if {@code step} starts it. */
-    public static ObjectNode describeStep(ShardInfo shard, StreamRecord.Step step, boolean withInput) {
-        ObjectNode row = describeRequest(step.request());
-        byte[] input = step.input();
-        return input == null
-                ? row
-                : addRootCall(row, shard.service(), step.key(), step.handler(), withInput ? input : null);
+    public static ObjectNode createRow(FoundRequest found, boolean withInput) {
+        RequestInfo request = found.request();
+        ObjectNode row = createUnknown(request.id())
+                .put("parent_request_id", Json.formatRequestId(request.parentId()))
+                .put("principal", request.principal())
+                .put("trace_id", Json.formatTraceId(request.traceId()));
+        FoundRequest.RootCall call = found.rootCall();
+        if (call == null) {
+            return row;
+        }
+        row.put("service", call.service()).put("key", call.key()).put("handler", call.handler());
+        return withInput ? row.set("input", Json.parseDocument(call.input())) : row;
     }
 
-    public static ObjectNode describeChild(RequestInfo sender, Op.Send send, boolean withInput) {
-        return addRootCall(
-                describeRequest(getChild(sender, send)),
-                send.service(),
-                send.key(),
-                send.handler(),
-                withInput ? send.input() : null);
+    /** The inverse of {@link #createRow}, without the input. */
+    public static FoundRequest parseRow(JsonNode row) {
+        return new FoundRequest(
+                new RequestInfo(
+                        Json.getRequestId(row, "request_id"),
+                        Json.getRequestId(row, "parent_request_id"),
+                        Json.getText(row, "principal").intern(),
+                        Objects.requireNonNullElse(TraceId.parse(Json.getText(row, "trace_id")), TraceId.NONE)),
+                hasRootCall(row)
+                        ? new FoundRequest.RootCall(
+                                Json.getText(row, "service").intern(),
+                                Json.getText(row, "key"),
+                                Json.getText(row, "handler").intern(),
+                                NO_INPUT)
+                        : null);
     }
 
-    public static RequestInfo getChild(RequestInfo sender, Op.Send send) {
-        return sender.createChild(send.childId());
+    /** Adds the id of the repair that has undone the row's request, if one has. */
+    public static ObjectNode addUndoingRepair(ObjectNode row, long repairId) {
+        return row.put(UNDOING_REPAIR_COLUMN, repairId == GroupHistory.NO_REPAIR ? null : Long.toString(repairId));
+    }
+
+    public static long getUndoingRepairId(JsonNode row) {
+        return row.hasNonNull(UNDOING_REPAIR_COLUMN)
+                ? Long.parseLong(Json.getText(row, UNDOING_REPAIR_COLUMN))
+                : GroupHistory.NO_REPAIR;
     }
 
     /** Makes {@code row} that of a member of a closure. */
@@ -55,18 +79,5 @@ public final class RequestRows {
 
     public static boolean hasRootCall(JsonNode row) {
         return row.hasNonNull("handler");
-    }
-
-    private static ObjectNode describeRequest(RequestInfo request) {
-        return createUnknown(request.id())
-                .put("parent_request_id", Json.formatRequestId(request.parentId()))
-                .put("principal", request.principal())
-                .put("trace_id", Json.formatTraceId(request.traceId()));
-    }
-
-    private static ObjectNode addRootCall(
-            ObjectNode row, String service, String key, String handler, byte @Nullable [] input) {
-        row.put("service", service).put("key", key).put("handler", handler);
-        return input == null ? row : row.set("input", Json.parseDocument(input));
     }
 }

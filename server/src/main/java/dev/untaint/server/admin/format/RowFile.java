@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -74,7 +75,7 @@ public final class RowFile implements Closeable {
     public Lists.Page readPage(@Nullable String cursor, int limit, Predicate<? super ObjectNode> filter)
             throws IOException {
         long offset = cursor == null ? 0 : parseCursor(cursor);
-        long deadlineNanos = System.nanoTime() + Lists.MAX_PAGE_DURATION.toNanos();
+        BooleanSupplier isTimedOut = Lists.startPageTimer();
         DataInputStream input = new DataInputStream(new BufferedInputStream(new PositionalInput(offset), BUFFER_BYTES));
         List<ObjectNode> rows = new ArrayList<>();
         long pageBytes = 0;
@@ -89,7 +90,7 @@ public final class RowFile implements Closeable {
                 rows.add(row);
                 pageBytes += length;
             }
-            if (rows.size() == limit || pageBytes >= Lists.MAX_PAGE_BYTES || System.nanoTime() > deadlineNanos) {
+            if (rows.size() == limit || pageBytes >= Lists.MAX_PAGE_BYTES || isTimedOut.getAsBoolean()) {
                 break;
             }
         }

@@ -1,8 +1,12 @@
 package dev.untaint.server.admin.format;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.selection.RootCallFilter;
+import dev.untaint.core.selection.Selection;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -20,7 +24,12 @@ public record SelectorJson(
         @Nullable List<String> traceIds,
         @Nullable String service,
         @Nullable String handler,
-        @Nullable Exclusions exclude) {
+        @Nullable Exclusions exclude,
+        // Omitted if null, so that the digest of a request without it is that of earlier releases.
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable IdLists include) {
+    public record IdLists(
+            @Nullable List<String> requestIds, @Nullable List<String> traceIds) {}
+
     /** {@code handlers} are written as {@code service/handler}. */
     public record Exclusions(
             @Nullable List<String> requestIds,
@@ -41,26 +50,6 @@ public record SelectorJson(
         }
     }
 
-    public static final int MAX_IDS = 250_000;
-
-    public static SelectorJson ofRequestIds(List<String> requestIds) {
-        return new SelectorJson(null, null, null, requestIds, null, null, null, null);
-    }
-
-    public static SelectorJson ofTraceIds(List<String> traceIds) {
-        return new SelectorJson(null, null, null, null, traceIds, null, null, null);
-    }
-
-    /** Returns whether this has terms that a step's record cannot decide, so that the tracer needs request ids. */
-    public boolean needsResolution() {
-        return service != null || handler != null || exclude != null;
-    }
-
-    /** Returns the terms that {@link #toSelector} keeps, ending at {@code toMillis}. */
-    public SelectorJson withoutCriteria(long toMillis) {
-        return new SelectorJson(principal, from, Json.formatTime(toMillis), requestIds, traceIds, null, null, null);
-    }
-
     /** Returns a description of the terms that need resolution, or an empty string. */
     public String describeCriteria() {
         Exclusions exclusions = Objects.requireNonNullElse(exclude, Exclusions.NONE);
@@ -78,26 +67,62 @@ public record SelectorJson(
                 .collect(Collectors.joining(", "));
     }
 
-    /** Validates the terms that need no resolution. {@code to} is at most {@code nowMillis}. */
-    public Selector toSelector(long nowMillis) {
-        if (principal == null && requestIds == null && traceIds == null) {
-            throw ApiException.createInvalid("selector needs at least one of principal, request_ids and trace_ids");
-        }
+    /** Validates all members. {@code to} is at most {@code nowMillis}. */
+    public Selection toSelection(long nowMillis) {
         long fromMillis = from == null ? 0 : Math.max(1, parseTime("selector.from", from));
         long toMillis = to == null ? Long.MAX_VALUE : parseTime("selector.to", to);
-        if (fromMillis > toMillis) {
-            throw ApiException.createInvalid("selector.from " + from + " is after selector.to " + to);
+        checkOrder(fromMillis, toMillis);
+        long[] ids = requestIds == null ? null : parseCommandIds("request_ids", requestIds);
+        List<TraceId> traces = traceIds == null ? null : parseTraceIds("trace_ids", traceIds);
+        long[] includedIds = parseCommandIds("include.request_ids", include == null ? null : include.requestIds);
+        List<TraceId> includedTraces = parseTraceIds("include.trace_ids", include == null ? null : include.traceIds);
+        if (principal == null && ids == null && traces == null) {
+            checkIdsAlone(includedIds.length > 0, !includedTraces.isEmpty());
+            if (includedIds.length > 0) {
+                ids = includedIds;
+                includedIds = new long[0];
+            } else {
+                traces = includedTraces;
+                includedTraces = List.of();
+            }
         }
-        return new Selector(
-                principal,
-                fromMillis,
-                Math.min(toMillis, nowMillis),
-                requestIds == null ? null : parseCommandIds("request_ids", requestIds),
-                traceIds == null ? null : parseTraceIds("trace_ids", traceIds));
+        return new Selection(
+                new Selector(principal, fromMillis, Math.min(toMillis, nowMillis), ids, traces)
+                        .withInclusion(
+                                includedIds.length == 0 && includedTraces.isEmpty()
+                                        ? null
+                                        : new Inclusion(includedIds, includedTraces, nowMillis)),
+                new RootCallFilter(service, handler),
+                exclude == null
+                        ? null
+                        : new Selection.Exclusions(
+                                parseCommandIds("exclude.request_ids", exclude.requestIds),
+                                parseTraceIds("exclude.trace_ids", exclude.traceIds),
+                                streamIds("exclude.handlers", exclude.handlers).toList()));
+    }
+
+    /** With nothing to add them to, the ids of {@code include} are the selection, and the other members narrow it. */
+    private void checkIdsAlone(boolean hasRequestIds, boolean hasTraceIds) {
+        if (!hasRequestIds && !hasTraceIds) {
+            throw ApiException.createInvalid("selector needs at least one of principal, request_ids and trace_ids");
+        } else if (hasRequestIds
+                && hasTraceIds
+                && Stream.of(from, to, service, handler, exclude).anyMatch(Objects::nonNull)) {
+            throw ApiException.createInvalid(
+                    "from, to, service, handler and exclude can narrow either request ids or trace ids; use one kind in each repair");
+        }
+    }
+
+    /** Throws 400 for a range that nothing can match. */
+    public static void checkOrder(long fromMillis, long toMillis) {
+        if (fromMillis > toMillis) {
+            throw ApiException.createInvalid(
+                    "from " + Json.formatTime(fromMillis) + " is after to " + Json.formatTime(toMillis));
+        }
     }
 
     /** Returns the sorted ids of the selector's member {@code name}, or throws 400. */
-    public static long[] parseCommandIds(String name, List<String> ids) {
+    private static long[] parseCommandIds(String name, @Nullable List<String> ids) {
         return streamIds(name, ids)
                 .mapToLong(id -> parseCommandId(name, id))
                 .sorted()
@@ -105,19 +130,20 @@ public record SelectorJson(
                 .toArray();
     }
 
-    /** As {@link #parseCommandIds}. */
-    public static List<TraceId> parseTraceIds(String name, List<String> ids) {
+    private static List<TraceId> parseTraceIds(String name, @Nullable List<String> ids) {
         return streamIds(name, ids)
-                .map(id -> parseTraceId(name, id))
+                .map(id -> parseTraceId("selector." + name, id))
                 .sorted()
                 .distinct()
                 .toList();
     }
 
-    private static Stream<String> streamIds(String name, List<String> ids) {
-        if (ids.size() > MAX_IDS) {
+    private static Stream<String> streamIds(String name, @Nullable List<String> ids) {
+        if (ids == null) {
+            return Stream.empty();
+        } else if (ids.size() > Selection.MAX_IDS) {
             throw ApiException.createInvalid(
-                    "selector." + name + " has " + ids.size() + " ids; the limit is " + MAX_IDS);
+                    "selector." + name + " has " + ids.size() + " ids; the limit is " + Selection.MAX_IDS);
         }
         return ids.stream().map(String::valueOf);
     }
@@ -134,9 +160,7 @@ public record SelectorJson(
     private static long parseCommandId(String name, String text) {
         long id = Ids.parseRequestId(text);
         if (id == Ids.NONE) {
-            String kind = TraceId.parse(text) != null
-                    ? "a trace id; use trace_ids, or a CSV column named trace_id"
-                    : "not a request id";
+            String kind = TraceId.parse(text) != null ? "a trace id; use trace_ids" : "not a request id";
             throw ApiException.createInvalid("selector." + name + " has " + text + ", which is " + kind);
         }
         if (Ids.isQuery(id)) {
@@ -146,11 +170,13 @@ public record SelectorJson(
         return id;
     }
 
-    private static TraceId parseTraceId(String name, String text) {
+    public static TraceId parseTraceId(String name, String text) {
         TraceId id = TraceId.parse(text);
         if (id == null || id.equals(TraceId.NONE)) {
-            String kind = Ids.parseRequestId(text) != Ids.NONE ? "a request id; use request_ids" : "not a trace id";
-            throw ApiException.createInvalid("selector." + name + " has " + text + ", which is " + kind);
+            String kind = Ids.parseRequestId(text) != Ids.NONE
+                    ? "a request id; use request_ids"
+                    : "not a trace id of 32 hexadecimal digits";
+            throw ApiException.createInvalid(name + " has " + text + ", which is " + kind);
         }
         return id;
     }

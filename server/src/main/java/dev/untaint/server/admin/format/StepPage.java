@@ -23,11 +23,11 @@ public final class StepPage {
         this.maxRows = maxRows;
     }
 
-    /** Adds a record, unless the page is full. */
-    public void offer(StoredRecord stored) {
+    /** Adds a record, or returns false if the page is full. */
+    public boolean offer(StoredRecord stored) {
         if (rows.size() >= maxRows || byteCount >= Lists.MAX_PAGE_BYTES) {
             firstRefused = Objects.requireNonNullElse(firstRefused, stored);
-            return;
+            return false;
         }
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         try (JsonGenerator json = Json.MAPPER.createGenerator(line)) {
@@ -35,6 +35,7 @@ public final class StepPage {
         }
         byteCount += line.size();
         rows.add(Json.MAPPER.readValue(line.toByteArray(), ObjectNode.class));
+        return true;
     }
 
     public List<ObjectNode> getRows() {

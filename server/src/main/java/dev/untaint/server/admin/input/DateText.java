@@ -1,4 +1,4 @@
-package dev.untaint.cli.selector;
+package dev.untaint.server.admin.input;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;

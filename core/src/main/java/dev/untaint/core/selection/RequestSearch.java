@@ -1,0 +1,62 @@
+package dev.untaint.core.selection;
+
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Selector;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Finds the commands of one log group that match a selector, by the first steps of their root calls. It uses the index
+ * of the selector's one trace id or of its principal, and otherwise scans the time range.
+ */
+public record RequestSearch(Selector selector, RootCallFilter rootCall) {
+    /** A search ends at a step this long after the range, since a shard that was cut off appends its steps late. */
+    private static final long MAX_APPEND_DELAY_MILLIS = 600_000;
+
+    /**
+     * Passes each match from {@code offset} on to {@code sink}, with the offset of its record.
+     *
+     * @param isPageFull is asked after each record
+     * @return the offset at which the search continues, or empty at its end
+     */
+    public OptionalLong searchPage(
+            GroupHistory source, long offset, ObjLongConsumer<FoundRequest> sink, BooleanSupplier isPageFull) {
+        History history = source.getHistory();
+        long fromOffset =
+                Math.max(Math.max(offset, history.getStartOffset()), history.findFirstOffset(selector.fromMillis()));
+        // A layout change appends copies of steps of any age.
+        long endMillis = source.getTopology().getVersion() == 0 ? selector.toMillis() : Long.MAX_VALUE;
+        OptionalLong[] nextOffset = {OptionalLong.empty()};
+        Predicate<StoredRecord> visitor = stored -> {
+            if (stored.record() instanceof StreamRecord.Step step) {
+                FoundRequest found = FoundRequest.ofStep(source.getShard(stored), step);
+                if (found.rootCall() != null && selector.matches(step.request()) && rootCall.matches(found)) {
+                    sink.accept(found, stored.offset());
+                }
+                if (step.timeMillis() - MAX_APPEND_DELAY_MILLIS > endMillis) {
+                    return false;
+                }
+            }
+            nextOffset[0] = isPageFull.getAsBoolean() ? OptionalLong.of(stored.offset() + 1) : OptionalLong.empty();
+            return nextOffset[0].isEmpty();
+        };
+        List<TraceId> traceIds = selector.traceIds();
+        String principal = selector.principal();
+        if (traceIds != null) {
+            history.find(Index.TRACE, Terms.ofTrace(traceIds.getFirst()), fromOffset, history.getEndOffset(), visitor);
+        } else if (principal != null) {
+            history.find(Index.PRINCIPAL, Terms.ofPrincipal(principal), fromOffset, history.getEndOffset(), visitor);
+        } else {
+            history.scan(fromOffset, history.getEndOffset(), visitor);
+        }
+        return nextOffset[0];
+    }
+}

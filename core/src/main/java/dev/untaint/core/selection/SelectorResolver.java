@@ -1,0 +1,267 @@
+package dev.untaint.core.selection;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.Inclusion;
+import dev.untaint.core.repair.Selector;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which commands a {@link Selection} marks. The service and the handler of a request, and its ancestors, are
+ * not in every one of its records, so the tracer cannot test them: they are decided here, once, from the root calls.
+ * One thread uses it, for one selection.
+ */
+public final class SelectorResolver {
+    private static final int MAX_EXAMPLES = 10;
+
+    /** A default start leaves this fraction of the retention for the repair's creation and for running requests. */
+    private static final int MARGIN_DIVISOR = 50;
+
+    private static final long MAX_MARGIN_MILLIS = 60_000;
+
+    private final RequestSource source;
+    private final RequestFinder finder;
+    private final long retainedFromMillis;
+    private final long marginMillis;
+    private final List<String> warnings = new ArrayList<>();
+
+    public SelectorResolver(RequestSource source, long nowMillis, long retentionMillis) {
+        this.source = source;
+        finder = new RequestFinder(source);
+        retainedFromMillis = Math.max(0, nowMillis - retentionMillis);
+        marginMillis = Math.min(retentionMillis / MARGIN_DIVISOR, MAX_MARGIN_MILLIS);
+    }
+
+    /** Returns what the administrator must be told of a selector that {@link #createSelector} has given a start. */
+    public static Optional<String> describeDefaultStart(Selector selector) {
+        return selector.defaultFromMillis() == 0
+                ? Optional.empty()
+                : Optional.of("the selection starts at " + Instant.ofEpochMilli(selector.defaultFromMillis())
+                        + ", the oldest time that the history covers; earlier commands are past retention,"
+                        + " and are not undone");
+    }
+
+    /** Returns the selector for the tracer. It searches the history only if the criteria need that. */
+    public Selector createSelector(Selection selection) throws InterruptedException {
+        return selection.needsResolution() ? resolve(selection).selector() : addDefaultStart(selection.selector());
+    }
+
+    public Resolution resolve(Selection selection) throws InterruptedException {
+        Selector base = addDefaultStart(selection.selector());
+        checkRetention(base);
+        describeDefaultStart(base).ifPresent(warnings::add);
+        source.awaitRecords(base.getEndMillis());
+        Map<Long, FoundRequest> candidates = finder.findRequests(base.withInclusion(null));
+        Inclusion include = Objects.requireNonNullElse(base.include(), new Inclusion(new long[0], List.of(), 0));
+        Map<Long, FoundRequest> included = base.include() == null
+                ? Map.of()
+                : finder.findRequests(
+                        new Selector(null, 0, 0, new long[0], null, null, include, base.defaultFromMillis()));
+        Map<Long, FoundRequest> matches = new TreeMap<>(candidates);
+        matches.values().removeIf(found -> !selection.rootCall().matches(found));
+        if (matches.isEmpty() && !candidates.isEmpty()) {
+            addWarning("service and handler match none of the commands' handlers", listHandlers(candidates));
+        } else if (matches.isEmpty() && !included.isEmpty()) {
+            warnings.add("only the added ids match: no command satisfies the other terms");
+        }
+
+        LongSet excludedIds = findExcludedIds(selection.exclusions(), candidates, included);
+        addWarning(
+                "excluded requests that are marked because they are among the added ids",
+                formatIds(excludedIds.longStream().filter(included::containsKey)));
+        excludedIds.removeAll(new LongOpenHashSet(included.keySet()));
+        long[] matchedIds =
+                streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
+        long excludedCount = matches.size() - (long) matchedIds.length;
+        long[] selectedIds = LongStream.concat(Arrays.stream(matchedIds), streamIds(included))
+                .sorted()
+                .distinct()
+                .toArray();
+        long[] markedIds =
+                Arrays.stream(selectedIds).filter(id -> !finder.isUndone(id)).toArray();
+
+        matches.putAll(included);
+        long[] unknownIds = finder.findUnknownRequestIds(
+                LongStream.concat(streamRequestIds(base), Arrays.stream(include.requestIds())), matches);
+        List<TraceId> unknownTraceIds =
+                finder.findUnknownTraceIds(Stream.concat(streamTraceIds(base), include.traceIds().stream()), matches);
+        Set<TraceId> unknownTraceSet = Set.copyOf(unknownTraceIds);
+        addWarning(
+                "ids that are not selected because they fail the other terms",
+                Stream.concat(
+                        formatIds(streamRequestIds(base)
+                                .filter(id -> !matches.containsKey(id) && Arrays.binarySearch(unknownIds, id) < 0)),
+                        RequestFinder.removeKnownTraceIds(streamTraceIds(base), matches).stream()
+                                .filter(id -> !unknownTraceSet.contains(id))
+                                .map(TraceId::toString)));
+        return new Resolution(
+                selection.needsResolution() ? replaceIds(base, matchedIds, unknownIds, excludedIds) : base,
+                markedIds,
+                selectedIds.length - (long) markedIds.length,
+                excludedCount,
+                unknownIds,
+                unknownTraceIds,
+                List.copyOf(warnings));
+    }
+
+    /** The tracer refuses an id that has expired, so those must not vanish from the selector. */
+    private Selector replaceIds(Selector base, long[] matchedIds, long[] unknownIds, LongSet excludedIds) {
+        LongStream expiredIds = Arrays.stream(unknownIds).filter(id -> Ids.getTimeMillis(id) < retainedFromMillis);
+        return new Selector(
+                base.principal(),
+                base.fromMillis(),
+                base.toMillis(),
+                LongStream.concat(Arrays.stream(matchedIds), expiredIds)
+                        .sorted()
+                        .toArray(),
+                base.traceIds(),
+                excludedIds.longStream().sorted().toArray(),
+                base.include(),
+                base.defaultFromMillis());
+    }
+
+    /** A search without a start covers the retention. A named request id has no such limit. */
+    private Selector addDefaultStart(Selector selector) throws InterruptedException {
+        long startMillis = selector.getSearchStartMillis() == 0
+                ? source.findCoveredFromMillis(retainedFromMillis + marginMillis)
+                : 0;
+        return new Selector(
+                selector.principal(),
+                selector.fromMillis() == 0 && selector.requestIds() == null ? startMillis : selector.fromMillis(),
+                selector.toMillis(),
+                selector.requestIds(),
+                selector.traceIds(),
+                selector.excludedIds(),
+                selector.include(),
+                startMillis);
+    }
+
+    /** The tracer would refuse such a selector, but cannot tell from the ids that are found in what is left. */
+    private void checkRetention(Selector base) throws InterruptedException {
+        if (base.requestIds() != null || base.fromMillis() == base.defaultFromMillis()) {
+            return;
+        }
+        long coveredFromMillis = source.findCoveredFromMillis(retainedFromMillis);
+        if (base.fromMillis() < coveredFromMillis) {
+            throw new SelectionException(
+                    SelectionException.Reason.EXPIRED,
+                    "the selector reaches back past retention: the oldest time that the history covers is "
+                            + Instant.ofEpochMilli(coveredFromMillis) + "; set `from` to a later time, or omit it");
+        }
+    }
+
+    /** A mistyped exclusion would undo the work that it was meant to keep, so one that names nothing is refused. */
+    private LongSet findExcludedIds(
+            Selection.@Nullable Exclusions exclusions,
+            Map<Long, FoundRequest> candidates,
+            Map<Long, FoundRequest> included)
+            throws InterruptedException {
+        if (exclusions == null) {
+            return new LongOpenHashSet();
+        }
+        Map<Long, FoundRequest> requests = finder.addAncestors(candidates);
+        requests.putAll(included);
+        Set<String> knownHandlers = listHandlers(requests).collect(Collectors.toSet());
+        refuseUnknown(
+                "request_ids",
+                formatIds(
+                        Arrays.stream(finder.findUnknownRequestIds(Arrays.stream(exclusions.requestIds()), requests))));
+        refuseUnknown(
+                "trace_ids",
+                finder.findUnknownTraceIds(exclusions.traceIds().stream(), requests).stream()
+                        .map(TraceId::toString));
+        refuseUnknown("handlers", exclusions.handlers().stream().filter(name -> !knownHandlers.contains(name)));
+        Set<String> handlers = Set.copyOf(exclusions.handlers());
+        LongSet excludedIds = findDescendants(
+                requests,
+                found -> Arrays.binarySearch(exclusions.requestIds(), found.getId()) >= 0
+                        || Collections.binarySearch(
+                                        exclusions.traceIds(), found.request().traceId())
+                                >= 0
+                        || (found.rootCall() != null
+                                && handlers.contains(found.rootCall().getQualifiedHandler())));
+        // A containment may mark a named request that lies outside the selection.
+        Arrays.stream(exclusions.requestIds()).forEach(excludedIds::add);
+        return excludedIds;
+    }
+
+    /** Returns the ids of the requests that satisfy {@code condition}, and of their descendants. */
+    private static LongSet findDescendants(Map<Long, FoundRequest> requests, Predicate<FoundRequest> condition) {
+        Map<Long, List<FoundRequest>> childrenByParent = requests.values().stream()
+                .collect(Collectors.groupingBy(found -> found.request().parentId()));
+        ArrayDeque<FoundRequest> unvisited =
+                requests.values().stream().filter(condition).collect(Collectors.toCollection(ArrayDeque::new));
+        LongSet ids = new LongOpenHashSet();
+        while (!unvisited.isEmpty()) {
+            long id = unvisited.remove().getId();
+            if (ids.add(id)) {
+                unvisited.addAll(childrenByParent.getOrDefault(id, List.of()));
+            }
+        }
+        return ids;
+    }
+
+    private void addWarning(String subject, Stream<String> items) {
+        List<String> list = items.toList();
+        if (!list.isEmpty()) {
+            warnings.add(subject + " (" + list.size() + "): " + formatExamples(list));
+        }
+    }
+
+    private static void refuseUnknown(String member, Stream<String> items) {
+        List<String> unknown = items.toList();
+        if (!unknown.isEmpty()) {
+            throw new SelectionException(
+                    SelectionException.Reason.INVALID,
+                    "selector.exclude." + member + " has " + unknown.size() + " that match no command: "
+                            + formatExamples(unknown));
+        }
+    }
+
+    private static String formatExamples(List<String> items) {
+        return items.stream()
+                .limit(MAX_EXAMPLES)
+                .collect(Collectors.joining(", ", "", items.size() > MAX_EXAMPLES ? ", ..." : ""));
+    }
+
+    private static Stream<String> listHandlers(Map<Long, FoundRequest> requests) {
+        return requests.values().stream()
+                .flatMap(found -> Stream.ofNullable(found.rootCall()))
+                .map(FoundRequest.RootCall::getQualifiedHandler)
+                .distinct()
+                .sorted();
+    }
+
+    private static Stream<String> formatIds(LongStream ids) {
+        return ids.sorted().mapToObj(Ids::formatRequestId);
+    }
+
+    private static LongStream streamIds(Map<Long, FoundRequest> requests) {
+        return requests.keySet().stream().mapToLong(Long::longValue);
+    }
+
+    private static LongStream streamRequestIds(Selector selector) {
+        return Arrays.stream(Objects.requireNonNullElse(selector.requestIds(), new long[0]));
+    }
+
+    private static Stream<TraceId> streamTraceIds(Selector selector) {
+        return Objects.requireNonNullElse(selector.traceIds(), List.<TraceId>of()).stream();
+    }
+}

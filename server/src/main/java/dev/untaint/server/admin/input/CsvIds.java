@@ -1,0 +1,115 @@
+package dev.untaint.server.admin.input;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a plain list, or the column of ids of CSV with any usual delimiter, and with titles above the header. */
+final class CsvIds {
+    private static final String DELIMITERS = ",;\t|";
+    private static final Pattern DELIMITER = Pattern.compile("[" + DELIMITERS + "]");
+    private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
+    private static final Pattern WORD = Pattern.compile("\\w+");
+
+    /** The line below the header of a table that a database client or Markdown prints. */
+    private static final Pattern RULE = Pattern.compile("[-+:= ]*");
+
+    /** The line that names the columns. {@code column} is that of the ids. A plain list has no {@code kind}. */
+    private record Header(
+            int lineNumber,
+            char delimiter,
+            int column,
+            int columnCount,
+            @Nullable IdKind kind) {}
+
+    private CsvIds() {}
+
+    /** {@code prefix} is the start of what {@code reader} returns. */
+    static void readIds(Reader reader, String prefix, IdCollector ids) throws IOException {
+        Header header = findHeader(prefix);
+        BufferedReader rows = new BufferedReader(reader);
+        for (int line = 0; line < header.lineNumber; line++) {
+            rows.readLine();
+        }
+        CSVFormat format = CSVFormat.DEFAULT
+                .builder()
+                .setDelimiter(header.delimiter)
+                .setIgnoreSurroundingSpaces(true)
+                .get();
+        try (CSVParser parser = CSVParser.parse(rows, format)) {
+            for (CSVRecord row : parser) {
+                addRow(row, header, header.lineNumber + parser.getCurrentLineNumber(), ids);
+            }
+        }
+    }
+
+    private static void addRow(CSVRecord row, Header header, long lineNumber, IdCollector ids) {
+        String cell = header.column < row.size() ? row.get(header.column) : "";
+        // Concatenated exports repeat their header.
+        if (row.stream().map(IdCollector::normalizeCell).allMatch(RULE.asMatchPredicate())
+                || (header.kind != null && IdKind.findByName(cell) == header.kind)) {
+            return;
+        }
+        if (row.stream().skip(header.columnCount).anyMatch(extra -> !extra.isBlank())) {
+            throw new IllegalArgumentException("line " + lineNumber
+                    + (header.kind == null
+                            ? " has several columns, and no header names one request_id or trace_id"
+                            : " has more columns than the header"));
+        }
+        ids.addId(cell, header.kind, lineNumber);
+    }
+
+    /** Finds the first line that names a column of ids. The lines above it are titles, unless one has an id. */
+    private static Header findHeader(String prefix) {
+        List<String> lines = prefix.lines()
+                .takeWhile(line -> WORD.matcher(line)
+                        .results()
+                        .allMatch(word -> IdCollector.findKind(word.group().toLowerCase(Locale.ROOT)) == null))
+                .toList();
+        for (int index = 0; index < lines.size(); index++) {
+            char delimiter = findDelimiter(lines.get(index));
+            String[] names =
+                    removeQuotedDelimiters(lines.get(index)).split(Pattern.quote(String.valueOf(delimiter)), -1);
+            for (IdKind kind : IdKind.values()) {
+                int[] columns = IntStream.range(0, names.length)
+                        .filter(column -> IdKind.findByName(names[column]) == kind)
+                        .toArray();
+                if (columns.length > 1) {
+                    throw new IllegalArgumentException("line " + (index + 1) + " names two columns of ids; keep one");
+                } else if (columns.length == 1) {
+                    return new Header(index + 1, delimiter, columns[0], names.length, kind);
+                }
+            }
+        }
+        return new Header(0, findDelimiter(prefix), 0, 1, null);
+    }
+
+    /** Returns the most frequent delimiter outside quotes. */
+    private static char findDelimiter(String text) {
+        String unquoted = removeQuotedDelimiters(text);
+        return (char) DELIMITERS
+                .chars()
+                .boxed()
+                .max(Comparator.comparingLong(delimiter -> unquoted.chars()
+                        .filter(character -> character == delimiter)
+                        .count()))
+                .orElseThrow()
+                .intValue();
+    }
+
+    private static String removeQuotedDelimiters(String text) {
+        return QUOTED.matcher(text)
+                .replaceAll(quoted -> Matcher.quoteReplacement(
+                        DELIMITER.matcher(quoted.group()).replaceAll("")));
+    }
+}

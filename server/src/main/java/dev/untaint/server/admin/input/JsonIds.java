@@ -1,0 +1,69 @@
+package dev.untaint.server.admin.input;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads JSON Lines or a JSON array, whose rows are ids, or objects with a member that holds one or a list of them. */
+final class JsonIds {
+    private JsonIds() {}
+
+    static void readIds(Reader reader, IdCollector ids) {
+        try (JsonParser parser = JsonMapper.shared().createParser(reader)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.START_OBJECT) {
+                    readObject(parser, ids);
+                } else if (token.isScalarValue()) {
+                    ids.addId(
+                            parser.getString(),
+                            null,
+                            parser.currentTokenLocation().getLineNr());
+                }
+            }
+        } catch (JacksonException error) {
+            if (error.getCause() instanceof IOException cause) {
+                throw new UncheckedIOException(cause);
+            }
+            String subject = error.getLocation() == null
+                    ? "it"
+                    : "line " + error.getLocation().getLineNr();
+            throw new IllegalArgumentException(subject + " is not valid JSON: " + error.getOriginalMessage(), error);
+        }
+    }
+
+    /** A row whose request id is null is refused: its trace may have other requests. */
+    private static void readObject(JsonParser parser, IdCollector ids) {
+        int lineNumber = parser.currentTokenLocation().getLineNr();
+        NavigableMap<IdKind, List<String>> cellsByKind = new TreeMap<>();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            IdKind kind = IdKind.findByName(name);
+            parser.nextToken();
+            if (kind == null) {
+                parser.skipChildren();
+            } else if (parser.isExpectedStartArrayToken()) {
+                cellsByKind.putIfAbsent(kind, List.of());
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    ids.addId(
+                            parser.getValueAsString(""),
+                            kind,
+                            parser.currentTokenLocation().getLineNr());
+                }
+            } else if (cellsByKind.put(kind, List.of(parser.skipChildren().getValueAsString(""))) != null) {
+                throw new IllegalArgumentException(
+                        "the JSON object in line " + lineNumber + " has two members of ids; keep one");
+            }
+        }
+        if (cellsByKind.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the JSON object in line " + lineNumber + " has no member request_id or trace_id");
+        }
+        cellsByKind.firstEntry().getValue().forEach(cell -> ids.addId(cell, cellsByKind.firstKey(), lineNumber));
+    }
+}
