@@ -18,10 +18,16 @@ final class FileDirectory {
     }
 
     private final Path directory;
+    private final FileRepairer repairer;
     private final Consumer<Throwable> failureListener;
 
     FileDirectory(Path directory, Consumer<Throwable> failureListener) {
+        this(directory, FileRepairer.NONE, failureListener);
+    }
+
+    FileDirectory(Path directory, FileRepairer repairer, Consumer<Throwable> failureListener) {
         this.directory = directory;
+        this.repairer = repairer;
         this.failureListener = failureListener;
     }
 
@@ -80,7 +86,7 @@ final class FileDirectory {
 
     private <T extends HistoryFile> T open(Path path, long startOffset, long endOffset, Constructor<T> constructor)
             throws IOException {
-        MappedFile file = MappedFile.open(path, failureListener);
+        MappedFile file = MappedFile.open(path, repairer, failureListener);
         try {
             return constructor.create(file, startOffset, endOffset);
         } catch (RuntimeException error) {

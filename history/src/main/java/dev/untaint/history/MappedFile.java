@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * may read without a lock; after {@link #close}, reads throw {@link IllegalStateException}.
  *
  * <p>A mapped page can change whenever the kernel loads it again, so every byte that is returned comes from a verified
- * copy of its block. Otherwise the failure listener gets, and the read throws, a {@link CorruptHistoryException} or an
+ * copy of its block. If the {@link FileRepairer} cannot restore a block, the failure listener gets, and the read throws, a {@link CorruptHistoryException} or an
  * {@link UnreadableHistoryException}.
  */
 final class MappedFile implements AutoCloseable {
@@ -39,11 +39,14 @@ final class MappedFile implements AutoCloseable {
     private final long firstBlockId;
     private final Arena arena;
     private final MemorySegment mapping;
+    private final FileRepairer repairer;
     private final Consumer<Throwable> failureListener;
 
     @SuppressWarnings("MustBeClosedChecker") // The file owns the arena, which holds nothing if the mapping fails.
-    private MappedFile(Path path, FileChannel channel, Consumer<Throwable> failureListener) throws IOException {
+    private MappedFile(Path path, FileChannel channel, FileRepairer repairer, Consumer<Throwable> failureListener)
+            throws IOException {
         this.path = path;
+        this.repairer = repairer;
         this.failureListener = failureListener;
         long footerPosition = Math.max(0, channel.size() - BlockLayout.FOOTER_BYTES);
         ByteBuffer footer = readFully(channel, footerPosition, BlockLayout.FOOTER_BYTES);
@@ -69,8 +72,12 @@ final class MappedFile implements AutoCloseable {
 
     /** Verifies the footer only, and throws {@link CorruptHistoryException} if it is invalid. */
     static MappedFile open(Path path, Consumer<Throwable> failureListener) throws IOException {
+        return open(path, FileRepairer.NONE, failureListener);
+    }
+
+    static MappedFile open(Path path, FileRepairer repairer, Consumer<Throwable> failureListener) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
-            return new MappedFile(path, channel, failureListener);
+            return new MappedFile(path, channel, repairer, failureListener);
         }
     }
 
@@ -180,18 +187,29 @@ final class MappedFile implements AutoCloseable {
 
     private void copyAndVerify(BlockCache cache, int slot, long block, BlockLayout layout, int length) {
         cache.blockIds[slot] = 0;
-        int offset = slot << layout.blockShift();
         try {
-            MemorySegment.copy(
-                    mapping, ValueLayout.JAVA_BYTE, layout.getBlockPosition(block), cache.bytes, offset, length);
-            int checksum = mapping.get(CHECKSUM, layout.getChecksumPosition(block, bodyBytes));
-            if (layout.computeBlockChecksum(salt, block, cache.bytes, offset, length) != checksum) {
+            if (!copyBlock(cache, slot, block, layout, length) && !repairBlock(cache, slot, block, length)) {
                 throw reportFailure(block, new IOException("the mapping differs from the file"));
             }
         } catch (InternalError busError) {
             throw reportFailure(block, busError);
         }
         cache.blockIds[slot] = firstBlockId + block;
+    }
+
+    /** Returns whether the copy matches its checksum. */
+    private boolean copyBlock(BlockCache cache, int slot, long block, BlockLayout layout, int length) {
+        int offset = slot << layout.blockShift();
+        MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, layout.getBlockPosition(block), cache.bytes, offset, length);
+        int checksum = mapping.get(CHECKSUM, layout.getChecksumPosition(block, bodyBytes));
+        return layout.computeBlockChecksum(salt, block, cache.bytes, offset, length) == checksum;
+    }
+
+    /** Returns whether the block is restored and copied. The mapping shows what the repairer writes. */
+    private boolean repairBlock(BlockCache cache, int slot, long block, int length) {
+        return repairer.repairRange(path, layout.getBlockPosition(block), length)
+                && repairer.repairRange(path, layout.getChecksumPosition(block, bodyBytes), Integer.BYTES)
+                && copyBlock(cache, slot, block, layout, length);
     }
 
     /**

@@ -94,8 +94,21 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             boolean indexesEnabled,
             Consumer<Throwable> failureListener)
             throws IOException {
+        return open(
+                workingDirectory, checkpointDirectory, topology, indexesEnabled, FileRepairer.NONE, failureListener);
+    }
+
+    /** The same, with a {@code repairer} that gets each corrupt block before it counts as a failure. */
+    public static SegmentHistory open(
+            Path workingDirectory,
+            @Nullable Path checkpointDirectory,
+            Supplier<Topology> topology,
+            boolean indexesEnabled,
+            FileRepairer repairer,
+            Consumer<Throwable> failureListener)
+            throws IOException {
         HistoryOptions options = HistoryOptions.createDefault(indexesEnabled);
-        return open(workingDirectory, checkpointDirectory, topology, options, failureListener);
+        return open(workingDirectory, checkpointDirectory, topology, options, repairer, failureListener);
     }
 
     static SegmentHistory open(
@@ -103,6 +116,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             @Nullable Path checkpointDirectory,
             Supplier<Topology> topology,
             HistoryOptions options,
+            FileRepairer repairer,
             Consumer<Throwable> failureListener)
             throws IOException {
         AtomicBoolean listening = new AtomicBoolean();
@@ -111,7 +125,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
                 failureListener.accept(error);
             }
         };
-        FileDirectory directory = new FileDirectory(Files.createDirectories(workingDirectory), listener);
+        FileDirectory directory = new FileDirectory(Files.createDirectories(workingDirectory), repairer, listener);
         BaseStore base = new BaseStore(workingDirectory.resolve(BaseStore.BASE_NAME), listener);
         BaseStore snapshots = new BaseStore(workingDirectory.resolve(Snapshotter.STORE_NAME), listener);
         List<HistoryFile> files = new ArrayList<>();

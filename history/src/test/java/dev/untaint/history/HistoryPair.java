@@ -231,7 +231,12 @@ final class HistoryPair implements AutoCloseable {
     private SegmentHistory openHistory(@Nullable Path checkpoint) throws IOException {
         directoryCount++;
         return SegmentHistory.open(
-                getWorkingDirectory(), checkpoint, () -> RandomRecords.TOPOLOGY, options, failures::add);
+                getWorkingDirectory(),
+                checkpoint,
+                () -> RandomRecords.TOPOLOGY,
+                options,
+                FileRepairer.NONE,
+                failures::add);
     }
 
     /** Returns the model's offset of the first record that starts at {@code offset} or later. */

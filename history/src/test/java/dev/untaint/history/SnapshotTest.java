@@ -97,7 +97,8 @@ class SnapshotTest {
     }
 
     private SegmentHistory openHistory() throws IOException {
-        return SegmentHistory.open(directory, null, () -> RandomRecords.TOPOLOGY, HistoryPair.SMALL_FILES, _ -> {});
+        return SegmentHistory.open(
+                directory, null, () -> RandomRecords.TOPOLOGY, HistoryPair.SMALL_FILES, FileRepairer.NONE, _ -> {});
     }
 
     /** In each round, sets each key's field to the round's number. */
