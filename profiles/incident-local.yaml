@@ -2,19 +2,20 @@
 seed: 12
 cluster:
   services: 70
-  log_groups: 24
+  log_groups: 4
   default_shards: 1
-  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 4, inventory: 2, order: 12, payment: 2, pricing: 12,
-    ledger: 48, payout: 12, notification: 24, support0: 4, support1: 2, support2: 2}
-  service_jvm_options: [-Xms512m, -Xmn96m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
-  log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
+  shards: {gateway: 3, catalog: 2, ledger: 2}
+  # The first touch of memory is slow on virtual machines, and would lengthen collections to hundreds of milliseconds.
+  service_jvm_options: [-Xms256m, -Xmn48m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages,
+    -XX:CICompilerCount=2]
+  log_jvm_options: [-Xms2g, -Xmx2g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
 population:
   sellers: 50000
   listings_per_seller: 40
   buyers: 810000
   supporting_keys: 250
 traffic:
-  requests_per_second: 45000
+  requests_per_second: 2250
   generator_threads: 2
   query_share: 0.8
   config_read_share: 0.3
@@ -53,4 +54,5 @@ timing:
   cooldown_seconds: 3
   repair_timeout_seconds: 300
   resubmission_timeout_seconds: 0
+  summary_timeout_seconds: 120
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

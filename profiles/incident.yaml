@@ -1,11 +1,11 @@
-# The five-hour incident, cold, on the cluster of distributed.yaml: 6,000 forged requests taint about 2,000,000 of
+# The five-hour incident, cold, for many machines: 6,000 forged requests taint about 2,000,000 of
 # 162,000,000 commands.
 seed: 1
 cluster:
   services: 70
   log_groups: 24
   default_shards: 1
-  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 4, inventory: 2, order: 12, payment: 2, pricing: 12,
+  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 6, inventory: 12, order: 12, payment: 6, pricing: 12,
     ledger: 48, payout: 12, notification: 24, support0: 4, support1: 2, support2: 2}
   service_jvm_options: [-Xms512m, -Xmn96m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
   log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
@@ -54,4 +54,5 @@ timing:
   cooldown_seconds: 3
   repair_timeout_seconds: 300
   resubmission_timeout_seconds: 0
+  summary_timeout_seconds: 120
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

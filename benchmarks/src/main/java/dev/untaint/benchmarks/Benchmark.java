@@ -7,6 +7,9 @@ import dev.untaint.benchmarks.figures.RepairImpact;
 import dev.untaint.benchmarks.figures.TimeSeries;
 import dev.untaint.benchmarks.figures.TrafficShape;
 import dev.untaint.benchmarks.figures.Usage;
+import dev.untaint.benchmarks.generation.NodeDataGenerator;
+import dev.untaint.benchmarks.host.LocalLogHost;
+import dev.untaint.benchmarks.host.LogHost;
 import dev.untaint.benchmarks.load.LoadGenerator;
 import dev.untaint.benchmarks.load.LoadRun;
 import dev.untaint.benchmarks.load.LoadSource;
@@ -20,6 +23,7 @@ import dev.untaint.benchmarks.verification.KeyReader;
 import dev.untaint.benchmarks.verification.LedgerCheck;
 import dev.untaint.benchmarks.verification.RepairVerifier;
 import dev.untaint.benchmarks.verification.RetryPolicy;
+import dev.untaint.benchmarks.verification.SlicedVerification;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
@@ -29,6 +33,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterSpec;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +72,10 @@ public final class Benchmark implements AutoCloseable {
     private final Workload workload;
     private final ClusterFile cluster;
     private final @Nullable ManagedCluster managedCluster;
+
+    /** Present exactly if the history is generated. */
+    private final @Nullable LogHost logHosts;
+
     private final Consumer<String> progress;
     private final AdminClient admin;
     private final ServiceClient services;
@@ -82,12 +91,14 @@ public final class Benchmark implements AutoCloseable {
             Workload workload,
             ClusterFile cluster,
             @Nullable ManagedCluster managedCluster,
+            @Nullable LogHost logHosts,
             List<URI> generatorUrls,
             Consumer<String> progress) {
         this.profile = profile;
         this.workload = workload;
         this.cluster = cluster;
         this.managedCluster = managedCluster;
+        this.logHosts = logHosts;
         this.progress = progress;
         admin = new AdminClient(cluster);
         services = new ServiceClient(cluster);
@@ -101,33 +112,52 @@ public final class Benchmark implements AutoCloseable {
 
     /** Starts the cluster of {@code spec} in {@code directory}, runs on it, and stops it whatever happens. */
     public static BenchmarkResult runLocally(
-            Profile profile, ClusterSpec spec, Path directory, Consumer<String> progress) throws InterruptedException {
+            Profile profile, ClusterSpec spec, Path directory, Consumer<String> progress)
+            throws IOException, InterruptedException {
         var workload = new Workload(profile);
-        progress.accept("Starting %d services on %d shards, and %d log nodes"
-                .formatted(
-                        spec.shardCounts().size(),
-                        spec.shardCounts().values().stream()
-                                .mapToInt(count -> count)
-                                .sum(),
-                        spec.logGroupCount() * NodeIds.REPLICA_COUNT));
-        try (var managed = ManagedCluster.start(directory, spec);
-                var benchmark =
-                        new Benchmark(profile, workload, managed.getClusterFile(), managed, List.of(), progress)) {
-            return benchmark.run();
+        try (var managed = ManagedCluster.create(directory, spec)) {
+            LogHost logHosts = null;
+            if (profile.history().generated()) {
+                progress.accept("Generating a history of %,d commands"
+                        .formatted(
+                                profile.history().commands() + profile.history().laterCommands()));
+                NodeDataGenerator.writeEndTime(managed.getClusterFile());
+                NodeDataGenerator.generate(profile, managed.getClusterFile(), _ -> true, progress);
+                logHosts = new LocalLogHost(managed.getClusterFile(), managed.getLocalCluster()::findProcess, progress);
+            }
+            progress.accept("Starting %d services on %d shards, and %d log nodes"
+                    .formatted(
+                            spec.shardCounts().size(),
+                            spec.shardCounts().values().stream()
+                                    .mapToInt(count -> count)
+                                    .sum(),
+                            spec.logGroupCount() * NodeIds.REPLICA_COUNT));
+            managed.startStoppedNodes();
+            try (var benchmark = new Benchmark(
+                    profile, workload, managed.getClusterFile(), managed, logHosts, List.of(), progress)) {
+                return benchmark.run();
+            }
         }
     }
 
     /**
      * Runs on a cluster that is already running, and leaves it running. The profile's cluster is ignored, and its
      * faults are left to {@link FaultInjector#runOnHost}. Without {@code generatorUrls}, this process sends the load.
+     *
+     * @param logHosts needed for a generated history, which the nodes must already have
      */
     public static BenchmarkResult runOn(
-            Profile profile, ClusterFile cluster, List<URI> generatorUrls, Consumer<String> progress)
+            Profile profile,
+            ClusterFile cluster,
+            List<URI> generatorUrls,
+            @Nullable LogHost logHosts,
+            Consumer<String> progress)
             throws InterruptedException {
         if (!cluster.application().equals(Tamberlo.NAME)) {
             throw new BenchmarkException("the cluster runs " + cluster.application() + ", expected " + Tamberlo.NAME);
         }
-        try (var benchmark = new Benchmark(profile, new Workload(profile), cluster, null, generatorUrls, progress)) {
+        try (var benchmark =
+                new Benchmark(profile, new Workload(profile), cluster, null, logHosts, generatorUrls, progress)) {
             return benchmark.run();
         }
     }
@@ -144,14 +174,8 @@ public final class Benchmark implements AutoCloseable {
         if (!admin.listRepairs().isEmpty()) {
             throw new BenchmarkException("the cluster has earlier repairs; the benchmark needs a new cluster");
         }
-        progress.accept("Opening %,d shops".formatted(profile.population().sellers()));
-        loadPhase(Phase.SETUP, Math.ceilDiv(profile.history().concurrency(), SETUP_CONCURRENCY_DIVISOR));
-        progress.accept("Loading a history of %,d commands, of which %s forges %,d"
-                .formatted(
-                        profile.history().commands(),
-                        Workload.ATTACKER,
-                        profile.attack().getForgedCount()));
-        Interval historyLoad = loadPhase(Phase.HISTORY, profile.history().concurrency());
+        double historyLoadSeconds =
+                profile.history().generated() ? 0 : loadHistory().getSeconds();
         monitor.waitUntilIdle();
         BaselineFigures baseline = measureBaseline();
         RepairResult repair = cluster.settings().trackingEnabled() ? measureRepair() : null;
@@ -162,14 +186,18 @@ public final class Benchmark implements AutoCloseable {
         samples.forEach((phase, log) -> responses.put(phase.name().toLowerCase(Locale.ROOT), countResponses(log)));
         TrafficShape shape = TrafficShape.compute(Objects.requireNonNull(samples.get(Phase.BASELINE)));
         return new BenchmarkResult(
-                violations.isEmpty(),
-                violations,
-                repair,
-                baseline,
-                shape,
-                historyLoad.getSeconds(),
-                responses,
-                profile);
+                violations.isEmpty(), violations, repair, baseline, shape, historyLoadSeconds, responses, profile);
+    }
+
+    private Interval loadHistory() throws InterruptedException {
+        progress.accept("Opening %,d shops".formatted(profile.population().sellers()));
+        loadPhase(Phase.SETUP, Math.ceilDiv(profile.history().concurrency(), SETUP_CONCURRENCY_DIVISOR));
+        progress.accept("Loading a history of %,d commands, of which %s forges %,d"
+                .formatted(
+                        profile.history().commands(),
+                        Workload.ATTACKER,
+                        profile.attack().getForgedCount()));
+        return loadPhase(Phase.HISTORY, profile.history().concurrency());
     }
 
     /** Sends a bounded phase as fast as the cluster takes it, and fails unless nearly all of it was acknowledged. */
@@ -240,15 +268,28 @@ public final class Benchmark implements AutoCloseable {
 
     private RepairResult measureRepair() throws InterruptedException {
         Profile.Timing timing = profile.timing();
-        long startNanos = System.nanoTime();
+        ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster);
         LoadRun load = startLiveLoad(Phase.REPAIR);
-        Thread.sleep(Duration.ofSeconds(timing.leadInSeconds()));
+        BenchmarkResult.Review review = null;
+        if (timing.summaryTimeoutSeconds() > 0) {
+            runLeadIn(meter);
+            progress.accept("Planning the repair, and waiting for its summary");
+            review = PlanReview.run(admin, timing, progress);
+        }
+        long startNanos = runLeadIn(meter);
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
         CompletableFuture<?> faults = managedCluster != null && profile.faults().killsAnyNode()
                 ? new FaultInjector(profile, cluster, admin.getClusterStatus(), progress).start(managedCluster)
                 : CompletableFuture.completedFuture(null);
         RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
         progress.accept("Not verified yet: " + repair.describeTimings());
+        // A process that is killed loses its counters.
+        BenchmarkResult.ColdCost cost = meter == null || profile.faults().killsAnyNode()
+                ? null
+                : meter.finish(repair.status().getTaintedRequests());
+        if (cost != null) {
+            progress.accept("Not verified yet: " + cost);
+        }
         faults.join();
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
         var span = new Interval(startNanos, System.nanoTime());
@@ -258,8 +299,21 @@ public final class Benchmark implements AutoCloseable {
             return readLeaderNames();
         });
         try (var verifier = new RepairVerifier(cluster, leaderNames, keyReader, retries)) {
-            return verifyRepair(verifier, repair, log, span);
+            return verifyRepair(verifier, repair, log, span, cost, review);
         }
+    }
+
+    /** Returns the time at which the lead-in started, which is after any eviction. */
+    private long runLeadIn(@Nullable ColdCostMeter meter) throws InterruptedException {
+        Duration duration = Duration.ofSeconds(profile.timing().leadInSeconds());
+        if (meter == null) {
+            Thread.sleep(duration);
+        } else {
+            progress.accept("Evicting the history from the page cache");
+            meter.evictFiles();
+            meter.measureBaseline(duration);
+        }
+        return System.nanoTime() - duration.toNanos();
     }
 
     private Set<String> readLeaderNames() throws InterruptedException {
@@ -270,7 +324,13 @@ public final class Benchmark implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    private RepairResult verifyRepair(RepairVerifier verifier, RepairRun repair, SampleLog log, Interval span)
+    private RepairResult verifyRepair(
+            RepairVerifier verifier,
+            RepairRun repair,
+            SampleLog log,
+            Interval span,
+            BenchmarkResult.@Nullable ColdCost cost,
+            BenchmarkResult.@Nullable Review review)
             throws InterruptedException {
         Profile.Timing timing = profile.timing();
         RepairStatus status = repair.status();
@@ -285,7 +345,13 @@ public final class Benchmark implements AutoCloseable {
                     ResubmissionRun.run(admin, status.getId(), Duration.ofSeconds(timing.resubmissionTimeoutSeconds()));
             monitor.waitUntilIdle();
         }
-        RepairVerifier.Outcome outcome = verifier.verify(status, closure, samples.values(), timing.resubmits());
+        RepairVerifier.Outcome outcome = logHosts == null
+                ? verifier.verify(status, closure, samples.values(), timing.resubmits())
+                : verifier.verifyInSlices(
+                        status,
+                        closure,
+                        samples.values(),
+                        new SlicedVerification(profile, cluster, logHosts, progress));
         violations.addAll(outcome.violations());
         return new RepairResult(
                 status.getMarkedRequests(),
@@ -294,6 +360,8 @@ public final class Benchmark implements AutoCloseable {
                 repair.getPlanSeconds(),
                 repair.interval().getSeconds(),
                 repair.getLongestHoldMillis(),
+                cost,
+                review,
                 impact,
                 outcome.findings(),
                 resubmission == null

@@ -48,6 +48,8 @@ public record BenchmarkResult(
         "planSeconds",
         "repairSeconds",
         "longestHoldMillis",
+        "coldCost",
+        "review",
         "impact",
         "findings"
     })
@@ -58,6 +60,8 @@ public record BenchmarkResult(
             double planSeconds,
             double repairSeconds,
             long longestHoldMillis,
+            @JsonUnwrapped @Nullable ColdCost coldCost,
+            @JsonUnwrapped @Nullable Review review,
             @JsonUnwrapped RepairImpact impact,
             @JsonUnwrapped RepairFindings findings,
             @Nullable ResubmissionResult resubmission,
@@ -77,6 +81,20 @@ public record BenchmarkResult(
             double seconds,
             long verifiedSettlements,
             Map<String, Long> withheld) {}
+
+    /**
+     * What the repair added to the usage of all log nodes, from its submission until it was done.
+     *
+     * @param unevictedHistoryBytes what stayed in the page cache before it, on all replicas together
+     */
+    public record ColdCost(
+            double historyBytesReadPerMember, double traceCpuMicrosPerMember, long unevictedHistoryBytes) {}
+
+    /** The times of a plan before the repair, and then of its summary. Null means that the summary timed out. */
+    public record Review(
+            double firstPlanSeconds,
+            @Nullable Double summarySeconds,
+            @Nullable Double summaryWithExposedSeconds) {}
 
     /** A state of the repair, first seen {@code startMillis} after it was submitted. */
     public record StateChange(String state, long startMillis) {}

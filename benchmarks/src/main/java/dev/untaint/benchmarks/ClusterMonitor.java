@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the counters and the backlog of a running cluster. Thread-safe. */
-final class ClusterMonitor implements AutoCloseable {
+public final class ClusterMonitor implements AutoCloseable {
     private static final Duration COUNTER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -34,7 +34,7 @@ final class ClusterMonitor implements AutoCloseable {
     private final AdminClient admin;
     private final String adminToken;
 
-    ClusterMonitor(ClusterFile cluster, AdminClient admin) {
+    public ClusterMonitor(ClusterFile cluster, AdminClient admin) {
         this.adminHttp = HttpClients.createAdminBuilder(cluster).build();
         this.ingressHttp = HttpClients.createIngressBuilder(cluster).build();
         this.cluster = cluster;
@@ -67,7 +67,7 @@ final class ClusterMonitor implements AutoCloseable {
     }
 
     /** Waits until no child request or effect is pending. */
-    void waitUntilIdle() throws InterruptedException {
+    public void waitUntilIdle() throws InterruptedException {
         long startNanos = System.nanoTime();
         long idleSinceNanos = startNanos;
         while (System.nanoTime() - idleSinceNanos < IDLE_PERIOD.toNanos()) {

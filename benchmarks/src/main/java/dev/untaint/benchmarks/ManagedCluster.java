@@ -46,13 +46,23 @@ public final class ManagedCluster implements AutoCloseable {
 
     /** Starts a new cluster in {@code directory}, and returns when all nodes serve. */
     public static ManagedCluster start(Path directory, ClusterSpec spec) throws InterruptedException {
+        ManagedCluster managed = create(directory, spec);
+        managed.startStoppedNodes();
+        return managed;
+    }
+
+    /** Writes the files of a new cluster in {@code directory}, and starts no node. */
+    static ManagedCluster create(Path directory, ClusterSpec spec) {
         if (ClusterDirectory.exists(directory)) {
             throw new BenchmarkException(directory + " already holds a cluster; the benchmark needs a new one");
         }
         var managed = new ManagedCluster(LocalCluster.create(directory, spec), _ -> true);
         Runtime.getRuntime().addShutdownHook(new Thread(managed::close, "cluster-shutdown"));
-        managed.startStoppedNodes();
         return managed;
+    }
+
+    LocalCluster getLocalCluster() {
+        return cluster;
     }
 
     public ClusterFile getClusterFile() {

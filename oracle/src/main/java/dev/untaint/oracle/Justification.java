@@ -33,7 +33,7 @@ final class Justification {
     private IntArrayList queuedTasks = new IntArrayList();
 
     /** A field on which the closure can change an observation of a member, the last of which is {@code lastOp}. */
-    private static final class FieldTask {
+    static final class FieldTask {
         final ShardHistory shard;
         final int field;
         int lastOp = Chains.END - 1;
@@ -130,7 +130,7 @@ final class Justification {
         }
     }
 
-    private List<FieldTask> findRelevantFields(ShardReplay replay) {
+    List<FieldTask> findRelevantFields(ShardReplay replay) {
         ShardHistory shard = replay.getHistory();
         return parallelism
                 .streamIndexes(shard.getFieldCount())

@@ -1,5 +1,8 @@
 package dev.untaint.oracle;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +71,10 @@ final class Members {
 
     int getCount() {
         return firstMembers[repairs.size()];
+    }
+
+    int getCount(int epoch) {
+        return firstMembers[epoch] - firstMembers[epoch - 1];
     }
 
     int getRepairCount() {
@@ -168,6 +175,45 @@ final class Members {
                 String reason = "which its selector does not match";
                 report(Check.MARKED, getRemovalEpoch(member), "marks", getRequestId(member), reason);
             }
+        }
+    }
+
+    void checkAcknowledgement(long requestId, int recordedStepCount, int minStepCount, int responseEpoch) {
+        if (recordedStepCount < minStepCount) {
+            violations.add(
+                    Check.ACKNOWLEDGEMENT,
+                    RequestIds.format(requestId) + " has " + recordedStepCount + " steps, expected " + minStepCount);
+        }
+        int removalEpoch = getRemovalEpoch(find(requestId));
+        if (responseEpoch >= removalEpoch) {
+            violations.add(
+                    Check.ACKNOWLEDGEMENT,
+                    RequestIds.format(requestId) + " succeeded in epoch " + responseEpoch + ", but repair "
+                            + removalEpoch + " removed it");
+        }
+    }
+
+    /** Writes what the steps so far have shown about the members. */
+    void writeFindings(DataOutput output) throws IOException {
+        for (int member = 0, previous = 0; member < getCount(); member++) {
+            if (hasStep[member] || senders[member] != NONE) {
+                output.writeInt(member - previous);
+                output.writeBoolean(hasStep[member]);
+                output.writeBoolean(matched[member]);
+                output.writeInt(senders[member]);
+                previous = member;
+            }
+        }
+        output.writeInt(NONE);
+    }
+
+    void mergeFindings(DataInput input) throws IOException {
+        int member = 0;
+        for (int distance = input.readInt(); distance != NONE; distance = input.readInt()) {
+            member += distance;
+            hasStep[member] |= input.readBoolean();
+            matched[member] |= input.readBoolean();
+            senders[member] = Math.max(senders[member], input.readInt());
         }
     }
 

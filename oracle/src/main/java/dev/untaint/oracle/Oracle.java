@@ -29,6 +29,8 @@ public final class Oracle {
     private final Members members;
     private final RequestTable requests;
     private final OperationEvaluator evaluator;
+    private final boolean isSlice;
+    private final long minAcknowledgedId;
 
     /** Element i of {@code repairs} is the repair that committed with epoch i + 1. */
     public Oracle(List<Repair> repairs, OperationEvaluator evaluator) {
@@ -37,10 +39,35 @@ public final class Oracle {
 
     /** {@code keyListener} gets each key once, on the thread that adds its first step. */
     public Oracle(List<Repair> repairs, OperationEvaluator evaluator, BiConsumer<ShardId, String> keyListener) {
+        this(repairs, evaluator, keyListener, false, Long.MIN_VALUE);
+    }
+
+    private Oracle(
+            List<Repair> repairs,
+            OperationEvaluator evaluator,
+            BiConsumer<ShardId, String> keyListener,
+            boolean isSlice,
+            long minAcknowledgedId) {
+        this.isSlice = isSlice;
+        this.minAcknowledgedId = minAcknowledgedId;
         this.keys = new KeyDirectory(keyListener);
         this.members = new Members(List.copyOf(repairs), violations);
         this.requests = new RequestTable(members);
         this.evaluator = evaluator;
+    }
+
+    /**
+     * Returns an oracle for all steps of some keys, and all activations of their shards. Its verification ends with
+     * {@link Verification#finishSlice}.
+     *
+     * @param minAcknowledgedId no acknowledgement of a smaller id will be checked, so only members keep such an id
+     */
+    public static Oracle createForSlice(
+            List<Repair> repairs,
+            OperationEvaluator evaluator,
+            BiConsumer<ShardId, String> keyListener,
+            long minAcknowledgedId) {
+        return new Oracle(repairs, evaluator, keyListener, true, minAcknowledgedId);
     }
 
     /**
@@ -65,7 +92,8 @@ public final class Oracle {
 
     public void addStep(Step step) {
         int member = members.checkStep(step);
-        int request = member != Members.NONE ? member : requests.registerSurvivor(step.requestId());
+        long survivorId = step.requestId() < minAcknowledgedId ? RequestIds.NONE : step.requestId();
+        int request = member != Members.NONE ? member : requests.registerSurvivor(survivorId);
         ShardRecords shard = getShard(step.shard());
         synchronized (shard) {
             if (!checkPosition(shard, step.position())) {
@@ -105,7 +133,9 @@ public final class Oracle {
 
     /** Checks the history and the closures. Call it once. */
     public Verification replay() {
-        members.checkMarkedFlags();
+        if (!isSlice) {
+            members.checkMarkedFlags();
+        }
         List<ShardRecords> histories = shards.values().stream()
                 .sorted(Comparator.comparing(shard -> shard.id.toString()))
                 .toList();
@@ -114,7 +144,10 @@ public final class Oracle {
                 violations.add(Check.ACTIVATION, shard.id + " does not activate epoch " + (shard.getEpoch() + 1));
             }
         }
-        return new Verification(histories, keys, members, requests, evaluator, violations);
+        var verification =
+                new Verification(histories, keys, members, requests, evaluator, violations, minAcknowledgedId);
+        verification.checkRepairs(!isSlice);
+        return verification;
     }
 
     private ShardRecords getShard(ShardId id) {

@@ -23,14 +23,18 @@ final class RequestTable {
     private final Members members;
     private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
 
+    /** Stands for all survivors whose ids are not needed. It takes no lock. */
+    private final int anonymousSurvivor;
+
     RequestTable(Members members) {
         this.members = members;
         Arrays.setAll(stripes, _ -> new Stripe());
+        anonymousSurvivor = findSurvivor(RequestIds.NONE, true);
     }
 
     /** Returns the index of a request that is not a member, which is new if the request is. */
     int registerSurvivor(long requestId) {
-        return findSurvivor(requestId, true);
+        return requestId == RequestIds.NONE ? anonymousSurvivor : findSurvivor(requestId, true);
     }
 
     /** Returns the index of a member or of a registered request, or else {@link #NONE}. */

@@ -2,6 +2,7 @@ package dev.untaint.oracle;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +191,10 @@ final class ShardHistory {
         return records.opArguments.get(op);
     }
 
+    Value getOtherValue(int op) {
+        return records.otherValues.get((int) getArgument(op));
+    }
+
     Op.Apply getApplication(int op) {
         return records.applications.get((int) getArgument(op));
     }
@@ -199,7 +204,7 @@ final class ShardHistory {
         long argument = getArgument(op);
         return switch (getKind(op)) {
             case SET_INTEGER -> Value.of(argument);
-            case SET_OTHER -> records.otherValues.get((int) argument);
+            case SET_OTHER -> getOtherValue(op);
             case ADD -> Arithmetic.computeSum(current, argument);
             case APPLY -> {
                 Op.Apply apply = getApplication(op);
@@ -228,6 +233,10 @@ final class ShardHistory {
 
     int getMember(int step) {
         return requests.getMember(getRequest(step));
+    }
+
+    LongArrayList getActivationPositions() {
+        return records.activationPositions;
     }
 
     int getStepEpoch(int step) {

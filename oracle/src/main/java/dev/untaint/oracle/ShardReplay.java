@@ -48,10 +48,14 @@ final class ShardReplay {
         return changesByRepair[epoch - 1];
     }
 
-    void foldField(int field) {
+    void findMemberWrite(int field) {
         for (int op = shard.getFirstOp(field); op != Chains.END && !writtenByMember[field]; op = shard.getNextOp(op)) {
             writtenByMember[field] = shard.getKind(op).isWrite() && shard.getMember(shard.getStep(op)) != Members.NONE;
         }
+    }
+
+    void foldField(int field) {
+        findMemberWrite(field);
         new Fold(field).run();
     }
 

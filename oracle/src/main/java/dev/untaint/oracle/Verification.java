@@ -1,6 +1,8 @@
 package dev.untaint.oracle;
 
 import dev.untaint.oracle.ShardReplay.Change;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +23,8 @@ public final class Verification {
     private final KeyDirectory keys;
     private final Members members;
     private final Violations violations;
+    private final OperationEvaluator evaluator;
+    private final long minAcknowledgedId;
     private final int stepCount;
     private final Parallelism parallelism;
     private final RequestTable requests;
@@ -35,7 +39,10 @@ public final class Verification {
             Members members,
             RequestTable requests,
             OperationEvaluator evaluator,
-            Violations violations) {
+            Violations violations,
+            long minAcknowledgedId) {
+        this.evaluator = evaluator;
+        this.minAcknowledgedId = minAcknowledgedId;
         this.requests = requests;
         this.keys = keys;
         this.members = members;
@@ -54,8 +61,14 @@ public final class Verification {
                 .forEach(index -> parallelism
                         .streamIndexes(shards.get(index).getFieldCount())
                         .forEach(replays.get(index)::foldField));
+    }
+
+    /** Rule 4 can be checked only if this verification {@code hasAllKeys}. */
+    void checkRepairs(boolean hasAllKeys) {
         for (int epoch = 1; epoch <= members.getRepairCount(); epoch++) {
-            int taintDepth = new Justification(epoch, members, evaluator, parallelism).check(replays, violations);
+            int taintDepth = hasAllKeys
+                    ? new Justification(epoch, members, evaluator, parallelism).check(replays, violations)
+                    : 0;
             statistics.add(computeStatistics(epoch, taintDepth));
         }
     }
@@ -91,18 +104,7 @@ public final class Verification {
     public void checkAcknowledgement(long requestId, int minStepCount, int responseEpoch) {
         int request = requests.find(requestId);
         int recordedStepCount = request == RequestTable.NONE ? 0 : stepCounts.get(request);
-        if (recordedStepCount < minStepCount) {
-            violations.add(
-                    Check.ACKNOWLEDGEMENT,
-                    RequestIds.format(requestId) + " has " + recordedStepCount + " steps, expected " + minStepCount);
-        }
-        int removalEpoch = members.getRemovalEpoch(members.find(requestId));
-        if (responseEpoch >= removalEpoch) {
-            violations.add(
-                    Check.ACKNOWLEDGEMENT,
-                    RequestIds.format(requestId) + " succeeded in epoch " + responseEpoch + ", but repair "
-                            + removalEpoch + " removed it");
-        }
+        members.checkAcknowledgement(requestId, recordedStepCount, minStepCount, responseEpoch);
     }
 
     /** Checks one reported change of the repair of {@code epoch}. {@link #finish} reports the missing ones. */
@@ -189,6 +191,33 @@ public final class Verification {
             }
         }
         return violations.createVerdict(stepCount, List.copyOf(statistics));
+    }
+
+    /** Takes the place of {@link #finish} for a slice, and writes the input of {@link SliceCombiner#addSlice}. */
+    public void finishSlice(DataOutput output) throws IOException {
+        Verdict verdict = finish();
+        violations.writeTo(output);
+        output.writeLong(verdict.stepCount());
+        for (Verdict.RepairStatistics repair : verdict.repairs()) {
+            output.writeLong(repair.memberStepCount());
+            output.writeLong(repair.changedFieldCount());
+        }
+        members.writeFindings(output);
+        for (int request = 0; request < stepCounts.length(); request++) {
+            long requestId = stepCounts.get(request) == 0 ? RequestIds.NONE : requests.getRequestId(request);
+            if (requestId != RequestIds.NONE && requestId >= minAcknowledgedId) {
+                output.writeLong(requestId);
+                output.writeInt(stepCounts.get(request));
+            }
+        }
+        output.writeLong(RequestIds.NONE);
+        output.writeInt(members.getRepairCount() * replays.size());
+        for (int epoch = 1; epoch <= members.getRepairCount(); epoch++) {
+            var justification = new Justification(epoch, members, evaluator, parallelism);
+            for (ShardReplay replay : replays) {
+                SliceCodec.writeShard(output, replay.getHistory(), justification.findRelevantFields(replay));
+            }
+        }
     }
 
     private ShardReplay getReplay(KeyDirectory.Location location) {

@@ -1,9 +1,18 @@
 package dev.untaint.oracle;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Builds a history on one shard, in which the principal {@code "forger-N"} is the selector of repair N. */
 final class Evidence {
@@ -12,7 +21,10 @@ final class Evidence {
     static final OperationEvaluator KEEP_MAXIMUM = (_, _, current, argument) ->
             current instanceof Value.Int(long number) && number > ((Value.Int) argument).number() ? current : argument;
 
-    private final List<Consumer<Oracle>> records = new ArrayList<>();
+    private static final int SLICE_COUNT = 7;
+    private static final long MIN_ACKNOWLEDGED_ID = 3;
+
+    private final List<Consumer<List<Oracle>>> records = new ArrayList<>();
     private final List<Repair> repairs = new ArrayList<>();
 
     static Op get(String field) {
@@ -37,7 +49,8 @@ final class Evidence {
 
     Evidence addStep(long requestId, String principal, String key, Op... ops) {
         Step step = new Step(SHARD, records.size() + 1L, key, requestId, RequestIds.NONE, principal, "", List.of(ops));
-        records.add(oracle -> oracle.addStep(step));
+        records.add(slices ->
+                slices.get(Math.floorMod(key.hashCode(), slices.size())).addStep(step));
         return this;
     }
 
@@ -47,13 +60,13 @@ final class Evidence {
         long position = records.size() + 1L;
         Selector selector = Selector.ofPrincipal("forger-" + epoch, Long.MIN_VALUE, Long.MAX_VALUE);
         repairs.add(new Repair(selector, members, members.length == 0 ? members : new long[] {members[0]}));
-        records.add(oracle -> oracle.addActivation(SHARD, position, epoch));
+        records.add(slices -> slices.forEach(oracle -> oracle.addActivation(SHARD, position, epoch)));
         return this;
     }
 
     Oracle createOracle() {
         Oracle oracle = new Oracle(repairs, KEEP_MAXIMUM);
-        records.forEach(record -> record.accept(oracle));
+        records.forEach(record -> record.accept(List.of(oracle)));
         return oracle;
     }
 
@@ -61,9 +74,33 @@ final class Evidence {
         return createOracle().replay();
     }
 
-    /** Returns the checks that fail, without the check of reported changes. */
+    /** Returns the checks that fail, without the check of reported changes. Slices of the keys must agree. */
     Set<Check> findFailedChecks() {
+        Verdict whole = replay().finish();
+        Verdict combined = combineSlices().finish();
+        assertThat(combined.violationCounts().keySet())
+                .isEqualTo(whole.violationCounts().keySet());
+        assertThat(combined.repairs()).isEqualTo(whole.repairs());
         return findFailedChecks(replay());
+    }
+
+    SliceCombiner combineSlices() {
+        List<Oracle> slices = Stream.generate(
+                        () -> Oracle.createForSlice(repairs, KEEP_MAXIMUM, (_, _) -> {}, MIN_ACKNOWLEDGED_ID))
+                .limit(SLICE_COUNT)
+                .toList();
+        records.forEach(record -> record.accept(slices));
+        var combiner = new SliceCombiner(repairs, KEEP_MAXIMUM);
+        try {
+            for (Oracle slice : slices) {
+                var bytes = new ByteArrayOutputStream();
+                slice.replay().finishSlice(new DataOutputStream(bytes));
+                combiner.addSlice(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return combiner;
     }
 
     static Set<Check> findFailedChecks(Verification verification) {

@@ -78,7 +78,7 @@ final class StreamBuilder {
 
     private void addStep(StreamRecord.Step step) {
         addRecord(step);
-        stepCount++;
+        stepCount += step.ops().isEmpty() ? 0 : 1;
         for (Op op : step.ops()) {
             if (op instanceof Op.Emit emit) {
                 addRecord(new StreamRecord.EffectAttempted(emit.effectId()));

@@ -49,6 +49,21 @@ public final class PageCache {
         });
     }
 
+    /** Returns the resident bytes of the files below {@code directory} that {@code process} has mapped. */
+    public static long readMappedBytes(ProcessHandle process, Path directory) throws IOException {
+        String prefix = " " + directory.toRealPath() + "/";
+        long kibibytes = 0;
+        boolean selected = false;
+        for (String line : Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "smaps"))) {
+            if (selected && line.startsWith("Rss:")) {
+                kibibytes += Long.parseLong(line.replaceAll("\\D", ""));
+                selected = false;
+            }
+            selected |= line.contains(prefix);
+        }
+        return kibibytes << 10;
+    }
+
     private static boolean evictFile(Path file) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = invoke(OPEN, arena.allocateFrom(file.toString()), O_RDONLY);

@@ -1,7 +1,5 @@
 package dev.untaint.benchmarks.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -10,16 +8,9 @@ import dev.untaint.benchmarks.workload.Phase;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,14 +24,12 @@ public final class GeneratorServer implements AutoCloseable {
     static final String CLOCK_PATH = "/clock";
     static final String SAMPLES_PATH = "/samples";
 
-    private static final String MAC_ALGORITHM = "HmacSHA256";
-    private static final Logger LOG = LoggerFactory.getLogger(GeneratorServer.class);
     private static final JsonMapper REQUEST_MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
     private final BiFunction<Profile, Slice, LoadGenerator> createGenerator;
-    private final byte[] authorization;
+    private final String adminToken;
     private final HttpServer server;
     private @Nullable LoadGenerator generator;
     private @Nullable Phase phase;
@@ -54,7 +43,7 @@ public final class GeneratorServer implements AutoCloseable {
             InetSocketAddress address, String adminToken, BiFunction<Profile, Slice, LoadGenerator> createGenerator)
             throws IOException {
         this.createGenerator = createGenerator;
-        authorization = ("Bearer " + deriveToken(adminToken)).getBytes(UTF_8);
+        this.adminToken = adminToken;
         server = HttpServer.create(address, 0);
         addRoute(START_PATH, exchange -> {
             startPhase(REQUEST_MAPPER.readValue(exchange.getRequestBody(), Start.class));
@@ -73,17 +62,6 @@ public final class GeneratorServer implements AutoCloseable {
         server.start();
     }
 
-    /** Returns the generators' own token. It travels over plain HTTP, so it must not grant access to the cluster. */
-    static String deriveToken(String adminToken) {
-        try {
-            Mac mac = Mac.getInstance(MAC_ALGORITHM);
-            mac.init(new SecretKeySpec(adminToken.getBytes(UTF_8), MAC_ALGORITHM));
-            return HexFormat.of().formatHex(mac.doFinal("load generator".getBytes(UTF_8)));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK lacks " + MAC_ALGORITHM, e);
-        }
-    }
-
     public InetSocketAddress getAddress() {
         return server.getAddress();
     }
@@ -97,21 +75,7 @@ public final class GeneratorServer implements AutoCloseable {
     }
 
     private void addRoute(String path, HttpHandler handler) {
-        server.createContext(path, exchange -> {
-            try {
-                String header = exchange.getRequestHeaders().getFirst("Authorization");
-                if (header != null && MessageDigest.isEqual(authorization, header.getBytes(UTF_8))) {
-                    handler.handle(exchange);
-                } else {
-                    exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAUTHORIZED, -1);
-                }
-            } catch (RuntimeException e) {
-                LOG.error("The request to {} failed", path, e);
-                exchange.sendResponseHeaders(HttpURLConnection.HTTP_INTERNAL_ERROR, -1);
-            } finally {
-                exchange.close();
-            }
-        });
+        server.createContext(path, AgentAccess.requireToken(adminToken, handler));
     }
 
     private void startPhase(Start start) {

@@ -24,7 +24,7 @@ public final class RemoteGenerators implements LoadSource {
     public RemoteGenerators(Profile profile, List<URI> urls, String adminToken) {
         this.profile = profile;
         clients = urls.stream()
-                .map(url -> new AdminClient(List.of(url), GeneratorServer.deriveToken(adminToken), RETRY_TIMEOUT))
+                .map(url -> new AdminClient(List.of(url), AgentAccess.deriveToken(adminToken), RETRY_TIMEOUT))
                 .toList();
     }
 

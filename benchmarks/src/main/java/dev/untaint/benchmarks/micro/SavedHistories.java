@@ -34,6 +34,9 @@ final class SavedHistories implements AutoCloseable {
     }
 
     void save() throws IOException, InterruptedException {
+        for (SegmentHistory history : histories) {
+            history.awaitSnapshots();
+        }
         ProcessTimes.waitUntilIdle();
         for (int group = 0; group < histories.size(); group++) {
             histories.get(group).captureCheckpoint().writeTo(Files.createDirectory(getCheckpoint(group)));

@@ -30,7 +30,8 @@ public final class ProfileReader {
             "history.generated", "false",
             "history.commands_per_second", "9000",
             "history.later_commands", "0",
-            "history.distinct_queries", "16000000");
+            "history.distinct_queries", "16000000",
+            "timing.summary_timeout_seconds", "0");
 
     private ProfileReader() {}
 

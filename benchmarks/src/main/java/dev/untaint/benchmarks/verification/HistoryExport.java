@@ -1,6 +1,7 @@
 package dev.untaint.benchmarks.verification;
 
 import com.github.luben.zstd.Zstd;
+import dev.untaint.core.history.KeySlice;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -19,7 +20,18 @@ final class HistoryExport {
 
     /** Passes the decompressed pages to {@code consumer} in order, and returns the number of bytes received. */
     static long readPages(GroupClient group, Consumer<byte[]> consumer) throws InterruptedException {
-        JsonNode range = JsonMapper.shared().readTree(group.download("/v1/history/offsets"));
+        return readRoute(group, "/v1/history", "", consumer);
+    }
+
+    /** Like {@link #readPages}, for some keys, from the replica that gets the calls instead of from the leader. */
+    static void readReplicaPages(GroupClient group, KeySlice slice, Consumer<byte[]> consumer)
+            throws InterruptedException {
+        readRoute(group, "/v1/history/replica", "&key_slice=" + slice, consumer);
+    }
+
+    private static long readRoute(GroupClient group, String route, String pageParameters, Consumer<byte[]> consumer)
+            throws InterruptedException {
+        JsonNode range = JsonMapper.shared().readTree(group.download(route + "/offsets"));
         long nextOffset = range.required("from_offset").longValue();
         long endOffset = range.required("to_offset").longValue();
         long byteCount = 0;
@@ -28,7 +40,7 @@ final class HistoryExport {
             while (nextOffset < endOffset || !downloads.isEmpty()) {
                 if (nextOffset < endOffset && downloads.size() < MAX_PAGES_IN_FLIGHT) {
                     long toOffset = Math.min(nextOffset + PAGE_OFFSETS, endOffset);
-                    String path = "/v1/history/page?from_offset=" + nextOffset + "&to_offset=" + toOffset;
+                    String path = route + "/page?from_offset=" + nextOffset + "&to_offset=" + toOffset + pageParameters;
                     downloads.add(tasks.start(() -> group.download(path)));
                     nextOffset = toOffset;
                 } else {

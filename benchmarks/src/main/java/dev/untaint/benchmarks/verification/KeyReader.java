@@ -6,12 +6,14 @@ import dev.untaint.examples.tamberlo.Audit.KeyExport;
 import dev.untaint.examples.tamberlo.Gateway;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the stored fields of keys from their shards, through the gateway's audit query. Thread-safe. */
 public final class KeyReader {
     static final int BATCH_SIZE = 256;
+    private static final int THREAD_COUNT = 32;
 
     private final ServiceClient client;
     private final RetryPolicy retries;
@@ -23,6 +25,17 @@ public final class KeyReader {
 
     /** Returns the fields of each key, in the order of {@code keys}. */
     List<KeyExport> readKeys(String service, List<String> keys) throws InterruptedException {
+        List<List<String>> parts = keys.stream()
+                .gather(Gatherers.windowFixed(Math.max(BATCH_SIZE, keys.size() / THREAD_COUNT)))
+                .toList();
+        try (var tasks = new Tasks()) {
+            return Tasks.getResults(tasks.startAll(parts, part -> readSequentially(service, part))).stream()
+                    .flatMap(List::stream)
+                    .toList();
+        }
+    }
+
+    private List<KeyExport> readSequentially(String service, List<String> keys) throws InterruptedException {
         var exports = new ArrayList<KeyExport>();
         for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
             JsonNode response = readBatch(service, keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE)));

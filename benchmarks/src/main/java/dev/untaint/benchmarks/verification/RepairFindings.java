@@ -1,17 +1,19 @@
 package dev.untaint.benchmarks.verification;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the oracle and the repair's report say about a repair.
  *
+ * @param keyLevelSuspects null after a verification in slices
  * @param taintDepth the number of requests in the longest chain of reasons, with the forged one
  * @param stepsPerMember the mean number of recorded steps
  * @param historySteps the recorded steps of all commands
  * @param effects the number of effects by type and status
  */
 public record RepairFindings(
-        long keyLevelSuspects,
+        @Nullable Integer keyLevelSuspects,
         int taintDepth,
         double stepsPerMember,
         long historySteps,

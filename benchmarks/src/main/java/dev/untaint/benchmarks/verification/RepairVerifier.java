@@ -5,26 +5,19 @@ import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.examples.tamberlo.Pricing;
 import dev.untaint.examples.tamberlo.Seller;
-import dev.untaint.oracle.JsonValues;
 import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.Step;
-import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Verifies the first repair of an idle cluster with the oracle: the exported history, the clients' acknowledgements,
@@ -32,7 +25,6 @@ import tools.jackson.databind.JsonNode;
  * keys while the history is exported and replayed. Owned by one thread.
  */
 public final class RepairVerifier implements AutoCloseable {
-    private static final int EPOCH = 1;
 
     private final List<GroupClient> groups;
     private final KeyReader reader;
@@ -74,7 +66,7 @@ public final class RepairVerifier implements AutoCloseable {
         try (var storedValues = new StoredValues(reader)) {
             var oracle = new Oracle(
                     List.of(closure.toRepair(Workload.ATTACKER)),
-                    RepairVerifier::evaluateOperation,
+                    ReportChecks::evaluateOperation,
                     storedValues::addKey);
             var settlements = new SettlementCheck();
             long byteCount = exportHistory(oracle, resubmitted ? settlements::addStep : _ -> {});
@@ -82,18 +74,22 @@ public final class RepairVerifier implements AutoCloseable {
 
             Verification verification = oracle.replay();
             timer.finishStage("replayed it without the closure");
-            Future<Integer> suspectCount = tasks.start(() -> verification.countKeyLevelSuspects(EPOCH));
-            checkAcknowledgements(verification, samples);
+            Future<Integer> suspectCount = tasks.start(() -> verification.countKeyLevelSuspects(ReportChecks.EPOCH));
+            ReportChecks.forEachAcknowledgement(
+                    samples,
+                    sample ->
+                            verification.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch()));
             timer.finishStage("checked the acknowledgements");
-            Map<String, Long> changeCounts = checkChanges(verification, Tasks.getResults(changes));
+            Map<String, Long> changeCounts =
+                    ReportChecks.checkChanges(verification, Tasks.getResults(changes), _ -> true);
             timer.finishStage("checked the changes");
-            Map<String, Map<String, Long>> effectCounts = countEffects(Tasks.getResults(effects));
+            Map<String, Map<String, Long>> effectCounts = ReportChecks.countEffects(Tasks.getResults(effects));
             timer.finishStage("counted the effects");
             long keyCount = storedValues.check(verification);
             timer.finishStage("checked %,d keys of the shards".formatted(keyCount));
 
             Verdict verdict = verification.finish();
-            List<String> violations = findViolations(status, closure, verdict);
+            List<String> violations = ReportChecks.findViolations(status, closure, verdict);
             if (keyCount != verification.getKeyCount()) {
                 violations.add("the verifier read " + keyCount + " keys, expected " + verification.getKeyCount());
             }
@@ -115,6 +111,27 @@ public final class RepairVerifier implements AutoCloseable {
         }
     }
 
+    /** Like {@link #verify}, for a history that does not fit one process. */
+    public Outcome verifyInSlices(
+            RepairStatus status, Closure closure, Collection<SampleLog> samples, SlicedVerification slices)
+            throws InterruptedException {
+        progress.accept("Verifying with the oracle, in slices");
+        Future<Map<String, Map<String, Long>>> effectCounts = tasks.start(
+                () -> ReportChecks.countEffects(Tasks.getResults(startDownloads(status.getId(), "effects"))));
+        Verdict verdict = slices.run(status.getId(), closure, samples);
+        List<String> violations = ReportChecks.findViolations(status, closure, verdict);
+        violations.addAll(slices.getViolations());
+        Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
+        var findings = new RepairFindings(
+                null,
+                statistics.taintDepth(),
+                statistics.getStepsPerMember(),
+                verdict.stepCount(),
+                slices.getChangeCounts(),
+                Tasks.getResult(effectCounts));
+        return new Outcome(findings, 0, violations);
+    }
+
     @Override
     public void close() {
         tasks.close();
@@ -131,74 +148,5 @@ public final class RepairVerifier implements AutoCloseable {
         List<Future<Long>> exports = tasks.startAll(
                 groups, group -> HistoryExport.readPages(group, page -> oracle.readHistoryPage(page, listener)));
         return Tasks.getResults(exports).stream().mapToLong(count -> count).sum();
-    }
-
-    private static void checkAcknowledgements(Verification verification, Collection<SampleLog> samples) {
-        samples.forEach(log -> log.stream()
-                .parallel()
-                .filter(sample -> sample.kind().isCommand() && sample.isSuccessful())
-                .forEach(sample ->
-                        verification.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch())));
-    }
-
-    private static Map<String, Long> checkChanges(Verification verification, List<CompressedList> lists) {
-        var countsByService = new ConcurrentSkipListMap<String, Long>();
-        lists.forEach(list -> list.forEachBlock(lines -> {
-            for (JsonNode line : lines) {
-                verification.checkChange(
-                        EPOCH,
-                        line.required("service").stringValue(),
-                        line.required("key").stringValue(),
-                        line.required("field").stringValue(),
-                        JsonValues.parse(line.path("before")),
-                        JsonValues.parse(line.path("after")));
-            }
-            addCounts(countsByService, lines, "service");
-        }));
-        return countsByService;
-    }
-
-    private static Map<String, Map<String, Long>> countEffects(List<CompressedList> lists) {
-        var counts = new ConcurrentSkipListMap<String, Map<String, Long>>();
-        lists.forEach(list -> list.forEachBlock(lines -> lines.stream()
-                .collect(Collectors.groupingBy(line -> line.required("type").stringValue()))
-                .forEach((type, effects) -> addCounts(
-                        counts.computeIfAbsent(type, _ -> new ConcurrentSkipListMap<>()), effects, "status"))));
-        return counts;
-    }
-
-    /** Counts {@code lines} by the value of their {@code member}. */
-    private static void addCounts(Map<String, Long> counts, List<JsonNode> lines, String member) {
-        lines.stream()
-                .collect(Collectors.groupingBy(line -> line.required(member).stringValue(), Collectors.counting()))
-                .forEach((value, count) -> counts.merge(value, count, Long::sum));
-    }
-
-    private static List<String> findViolations(RepairStatus status, Closure closure, Verdict verdict) {
-        Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
-        var violations = new ArrayList<>(verdict.examples());
-        checkCount(violations, "marked_requests", status.getMarkedRequests(), closure.getMarkedCount());
-        checkCount(violations, "tainted_requests", status.getTaintedRequests(), statistics.memberCount());
-        checkCount(violations, "changed_fields", status.getChangedFields(), statistics.changedFieldCount());
-        if (!verdict.isVerified()) {
-            violations.addFirst("violations by check: " + verdict.violationCounts());
-        }
-        return violations;
-    }
-
-    private static void checkCount(List<String> violations, String member, long reported, long expected) {
-        if (reported != expected) {
-            violations.add("the repair's status has " + member + " " + reported + ", expected " + expected);
-        }
-    }
-
-    private static Value evaluateOperation(String service, String operation, Value current, Value argument) {
-        if (!operation.equals(Pricing.KEEP_MAXIMUM.name()) || !(argument instanceof Value.Int(long candidate))) {
-            throw new IllegalArgumentException(
-                    "service " + service + " has no operation " + operation + "(" + argument + ")");
-        }
-        return Value.of(Pricing.KEEP_MAXIMUM
-                .body()
-                .apply(current instanceof Value.Int(long number) ? number : null, candidate));
     }
 }

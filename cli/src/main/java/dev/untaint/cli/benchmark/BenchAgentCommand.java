@@ -1,12 +1,16 @@
 package dev.untaint.cli.benchmark;
 
 import dev.untaint.benchmarks.FaultInjector;
+import dev.untaint.benchmarks.generation.NodeDataGenerator;
+import dev.untaint.benchmarks.host.LocalLogHost;
+import dev.untaint.benchmarks.host.LogHostServer;
 import dev.untaint.benchmarks.load.GeneratorServer;
 import dev.untaint.benchmarks.load.LoadGenerator;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.cli.cluster.DirectoryOption;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
@@ -39,6 +43,42 @@ public final class BenchAgentCommand {
                 (profile, slice) -> LoadGenerator.create(
                         new Workload(profile), slice, profile.traffic().generatorThreads(), cluster))) {
             getOut().printf("The load generator listens on %s.%n", server.getAddress());
+            Thread.currentThread().join();
+        }
+    }
+
+    @Command(name = "generate", description = "Writes the generated history for this host's nodes, before they start.")
+    void generateHistory(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--profile", required = true, paramLabel = "FILE", description = "As for bench.")
+                    Path profileFile,
+            @Nullable @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for bench.")
+                    Map<String, String> overrides,
+            @Parameters(paramLabel = "HOST") String host)
+            throws IOException, InterruptedException {
+        var printer = new BenchmarkPrinter(getOut());
+        NodeDataGenerator.generate(
+                ProfileReader.read(profileFile, overrides == null ? Map.of() : overrides),
+                directory.openCluster().getClusterFile(),
+                node -> node.host().equals(host),
+                printer::printProgress);
+        printer.printProgress("The nodes of " + host + " have their data");
+    }
+
+    @Command(
+            name = "log",
+            description =
+                    "Evicts, measures and verifies this host's log nodes for bench --log-agent-port, until SIGTERM.")
+    void serveLogNodes(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "HOST") String host,
+            @Parameters(paramLabel = "PORT") int port)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.openCluster();
+        var logHost = new LocalLogHost(
+                cluster.getClusterFile(), cluster::findProcess, new BenchmarkPrinter(getOut())::printProgress);
+        try (var server = new LogHostServer(new InetSocketAddress(host, port), cluster.getClusterFile(), logHost)) {
+            getOut().printf("The log agent listens on %s.%n", server.getAddress());
             Thread.currentThread().join();
         }
     }

@@ -2,6 +2,8 @@ package dev.untaint.cli.benchmark;
 
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
+import dev.untaint.benchmarks.generation.NodeDataGenerator;
+import dev.untaint.benchmarks.host.RemoteLogHosts;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.config.ClusterFile;
@@ -59,6 +61,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "With --cluster: the bench-agent processes that send the load. Default: this process.")
     List<URI> generatorUrls = new ArrayList<>();
 
+    @Option(
+            names = "--log-agent-port",
+            paramLabel = "PORT",
+            description = "With --cluster and a generated history: the port of bench-agent log on each log host.")
+    @Nullable Integer logAgentPort;
+
     @ArgGroup(
             exclusive = false,
             heading = "To write the profile's cluster files for other hosts into --dir, and exit:%n")
@@ -83,7 +91,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
         Profile profile = ProfileReader.read(profileFile, options.overrides);
         PrintWriter out = command.commandLine().getOut();
         if (hosts != null) {
@@ -93,7 +101,11 @@ public final class BenchCommand implements Callable<Integer> {
             ClusterSpec spec = options.createSpec(profile, !noTracking)
                     .hosts(hosts.forServices, hosts.forLogNodes)
                     .build();
-            out.println(ClusterDirectory.create(options.directory, spec).getClusterFilePath());
+            ClusterDirectory directory = ClusterDirectory.create(options.directory, spec);
+            if (profile.history().generated()) {
+                NodeDataGenerator.writeEndTime(directory.readClusterFile());
+            }
+            out.println(directory.getClusterFilePath());
             return ExitCode.OK;
         }
         if (outputFile == null) {
@@ -106,10 +118,15 @@ public final class BenchCommand implements Callable<Integer> {
         if (clusterFile == null && !generatorUrls.isEmpty()) {
             throw new ParameterException(command.commandLine(), "--generators needs --cluster");
         }
+        if ((logAgentPort != null) != (clusterFile != null && profile.history().generated())) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    "--log-agent-port must be given exactly with --cluster and history.generated");
+        }
         var printer = new BenchmarkPrinter(out);
         BenchmarkResult result = clusterFile == null
                 ? options.runLocally(profile, !noTracking, printer)
-                : Benchmark.runOn(profile, readCluster(clusterFile), generatorUrls, printer::printProgress);
+                : runOnCluster(profile, readCluster(clusterFile), printer);
         printer.printResult(result);
         try {
             Files.writeString(outputFile, result.toJson());
@@ -117,6 +134,13 @@ public final class BenchCommand implements Callable<Integer> {
             throw new UncheckedIOException("cannot write " + outputFile + ": " + e, e);
         }
         return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private BenchmarkResult runOnCluster(Profile profile, ClusterFile cluster, BenchmarkPrinter printer)
+            throws InterruptedException {
+        try (RemoteLogHosts logHosts = logAgentPort == null ? null : new RemoteLogHosts(cluster, logAgentPort)) {
+            return Benchmark.runOn(profile, cluster, generatorUrls, logHosts, printer::printProgress);
+        }
     }
 
     private ClusterFile readCluster(Path file) {

@@ -65,7 +65,7 @@ final class BenchmarkOptions {
             }
             return result;
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot use the cluster's temporary directory: " + e, e);
+            throw new UncheckedIOException("cannot use the cluster's directory: " + e, e);
         }
     }
 }

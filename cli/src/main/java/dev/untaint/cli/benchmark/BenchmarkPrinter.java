@@ -53,9 +53,12 @@ final class BenchmarkPrinter {
                 repair.taintedRequests() - repair.markedRequests(),
                 repair.findings().taintDepth(),
                 repair.repairSeconds());
-        out.printf(
-                "Tracking whole keys instead of fields would have undone %,d.%n%n",
-                repair.findings().keyLevelSuspects());
+        if (repair.findings().keyLevelSuspects() != null) {
+            out.printf(
+                    "Tracking whole keys instead of fields would have undone %,d.%n",
+                    repair.findings().keyLevelSuspects());
+        }
+        out.println();
         var table = new Table("SERVICE", "FIELDS RESTORED");
         var countsByService = new TreeMap<String, Long>();
         // The generated services are numbered, and share one row.

@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.History;
+import dev.untaint.core.history.KeySlice;
 import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.server.admin.format.ApiException;
@@ -41,11 +42,26 @@ final class HistoryEndpoints {
                 "/v1/history",
                 routing.asGroupList(this::prepareLines),
                 QueryCheck.accept("group", "shard_ids", "compression"));
-        routes.get("/v1/history/offsets", routing.onGroup(this::getOffsets), QueryCheck.accept("group"));
+        var offsetParameters = QueryCheck.accept("group");
+        var pageParameters = QueryCheck.accept("group", "from_offset", "to_offset", "trace_ids", "key_slice");
         routes.get(
-                "/v1/history/page",
-                routing.onGroup(this::getPage),
-                QueryCheck.accept("group", "from_offset", "to_offset", "trace_ids"));
+                "/v1/history/offsets",
+                routing.onGroup(context -> getOffsets(context, readHistory())),
+                offsetParameters);
+        routes.get("/v1/history/page", routing.onGroup(context -> getPage(context, readHistory())), pageParameters);
+        routes.get(
+                "/v1/history/replica/offsets",
+                context -> getOffsets(context, readOwnHistory(context)),
+                offsetParameters);
+        routes.get("/v1/history/replica/page", context -> getPage(context, readOwnHistory(context)), pageParameters);
+    }
+
+    /** Returns the history of this node, which may be behind its leader's. */
+    private History readOwnHistory(Context context) {
+        if (!services.routing().selectGroups(context).test(services.local().getGroup())) {
+            throw ApiException.createInvalid("this node is no replica of group " + context.queryParam("group"));
+        }
+        return services.local().readReplica(LogGroup::getHistory);
     }
 
     private History readHistory() {
@@ -68,15 +84,14 @@ final class HistoryEndpoints {
         };
     }
 
-    private void getOffsets(Context context) {
-        History history = readHistory();
+    private void getOffsets(Context context, History history) {
         Json.respond(context, new OffsetRange(history.getStartOffset(), history.getEndOffset()));
     }
 
-    private void getPage(Context context) {
+    private void getPage(Context context, History history) {
         long fromOffset = parseOffset(context, "from_offset");
         long toOffset = parseOffset(context, "to_offset");
-        History history = readHistory();
+        KeySlice keys = parseKeySlice(context.queryParam("key_slice"));
         long maxOffset = Math.min(fromOffset + MAX_PAGE_OFFSETS, history.getEndOffset());
         if (toOffset < fromOffset || toOffset > maxOffset) {
             throw ApiException.createInvalid(
@@ -86,7 +101,7 @@ final class HistoryEndpoints {
         var page = new HistoryPageWriter(Parameters.isTrue(context, "trace_ids"));
         history.scan(fromOffset, toOffset, stored -> {
             if (!(stored.record() instanceof StreamRecord.Step step
-                    && step.ops().isEmpty())) {
+                    && (step.ops().isEmpty() || !keys.contains(step.key())))) {
                 page.addRecord(topology.getShard(stored.shardId()), stored.position(), stored.record());
             }
             return true;
@@ -103,6 +118,14 @@ final class HistoryEndpoints {
 
     private static long parseOffset(Context context, String name) {
         return Parameters.parseCount(name, Objects.requireNonNullElse(context.queryParam(name), "missing"));
+    }
+
+    private static KeySlice parseKeySlice(@Nullable String text) {
+        try {
+            return text == null ? KeySlice.ALL : KeySlice.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.createInvalid("key_slice must be I/N with 0 <= I < N, but is " + text);
+        }
     }
 
     private static IntPredicate parseShardIds(@Nullable String text) {

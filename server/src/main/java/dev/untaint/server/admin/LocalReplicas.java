@@ -174,6 +174,21 @@ final class LocalReplicas {
         return call(result -> result.complete(read.apply(group)));
     }
 
+    /** Reads this node's replica, whether or not it leads. */
+    public <T> T readReplica(Function<LogGroup, T> read) {
+        return call(result -> {
+            LogGroup group = replicas.findGroup();
+            if (group == null) {
+                throw createNotLeaderError(getGroup(), "the history is loading");
+            }
+            result.complete(read.apply(group));
+        });
+    }
+
+    public int getGroup() {
+        return replicas.getContext().getGroup();
+    }
+
     /** Returns those of this group's {@code shardIds} that may hold a lease, or throws 503. */
     List<Integer> selectLiveShards(Collection<Integer> shardIds) {
         return readGroup(group ->

@@ -1,0 +1,17 @@
+package dev.untaint.benchmarks.host;
+
+import dev.untaint.benchmarks.verification.SlicedVerification;
+import dev.untaint.config.LogNodeConfig;
+import java.io.IOException;
+
+/** What the benchmark needs from the machine of a log node. Implementations are thread-safe. */
+public interface LogHost extends SlicedVerification.Runner {
+    /**
+     * Evicts the files of {@code node} from the page cache.
+     *
+     * @return the bytes that stay, because the node has mapped them
+     */
+    long evictFiles(LogNodeConfig node) throws IOException, InterruptedException;
+
+    ProcessUsage readUsage(LogNodeConfig node) throws IOException, InterruptedException;
+}
