@@ -1,6 +1,7 @@
 package dev.untaint.replication;
 
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -69,7 +70,7 @@ final class CheckpointFetcher {
     private void fetchCheckpoint(int sourceReplica) {
         try {
             LOG.info("{}: fetching a checkpoint from replica {}", options.groupName(), sourceReplica);
-            staged = transfer.fetchCheckpoint(sourceReplica);
+            staged = transfer.fetchCheckpoint(sourceReplica, Set.of());
         } catch (IOException | RuntimeException e) {
             LOG.warn("{}: fetch from replica {} failed: {}", options.groupName(), sourceReplica, e.toString());
             LockSupport.parkNanos(RETRY_DELAY_NANOS);

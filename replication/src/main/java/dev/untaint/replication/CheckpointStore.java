@@ -1,8 +1,6 @@
 package dev.untaint.replication;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointStore {
     private static final String MANIFEST_NAME = "manifest";
+    private static final String MANIFEST_COPY_NAME = "manifest.copy";
     private static final String STATE_NAME = "state";
     private static final long LOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long MIN_LOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Path directory;
     private final Path stagingDirectory;
+    private final ParityStore parity;
     private final List<Path> leasedDirectories = new ArrayList<>();
     private volatile CheckpointManifest newest = CheckpointManifest.EMPTY;
     private volatile @Nullable LogHold logHold;
@@ -66,6 +67,18 @@ final class CheckpointStore {
     CheckpointStore(Path replicaDirectory) {
         directory = replicaDirectory.resolve("checkpoints");
         stagingDirectory = replicaDirectory.resolve("staging");
+        parity = new ParityStore(replicaDirectory);
+    }
+
+    ParityStore getParity() {
+        return parity;
+    }
+
+    /** Returns the size of the newest checkpoint's parity, without I/O. */
+    long getParityBytes() {
+        return newest.files().stream()
+                .mapToLong(file -> new ParityLayout(file.sizeBytes()).getParityFileBytes())
+                .sum();
     }
 
     static Path getStateDirectory(Path checkpointDirectory) {
@@ -94,7 +107,11 @@ final class CheckpointStore {
      * longer transfer is followed by another, which copies only the files added meanwhile.
      */
     void holdLogAfter(TermIndex checkpointEntry) {
-        logHold = new LogHold(checkpointEntry.getIndex(), System.nanoTime());
+        // A transfer's further connections may get a newer checkpoint than its first.
+        LogHold hold = logHold;
+        if (hold == null || System.nanoTime() - hold.startNanos() >= MIN_LOG_HOLD_NANOS) {
+            logHold = new LogHold(checkpointEntry.getIndex(), System.nanoTime());
+        }
     }
 
     /** Returns the first index that must not be purged, or {@link Long#MAX_VALUE}. */
@@ -103,7 +120,10 @@ final class CheckpointStore {
         return hold != null && System.nanoTime() - hold.startNanos() < LOG_HOLD_NANOS ? hold.index() : Long.MAX_VALUE;
     }
 
-    /** Reads the newest manifest, and checks the sizes of its files. The state machine checks their content. */
+    /**
+     * Reads the newest manifest, and checks the sizes of its files. The state machine checks their content. If only
+     * those files are corrupt, the checkpoint is the newest all the same, so that it can be repaired.
+     */
     void loadNewest() throws IOException {
         newest = CheckpointManifest.EMPTY;
         Optional<Path> found = DurableFiles.listChildren(directory).stream().max(Comparator.naturalOrder());
@@ -111,21 +131,28 @@ final class CheckpointStore {
             return;
         }
         try {
-            CheckpointManifest manifest =
-                    CheckpointManifest.decode(Files.readAllBytes(found.get().resolve(MANIFEST_NAME)));
+            CheckpointManifest manifest = readManifest(found.get());
+            Path stateDirectory = Files.createDirectories(getStateDirectory(found.get()));
+            // Its publication may have stopped before the fsync, and the log is about to be cut to match it.
+            DurableFiles.syncPath(directory);
+            newest = manifest;
             for (CheckpointManifest.StateFile file : manifest.files()) {
-                long sizeBytes = Files.size(getStateDirectory(found.get()).resolve(file.name()));
+                long sizeBytes = Files.size(stateDirectory.resolve(file.name()));
                 if (sizeBytes != file.sizeBytes()) {
                     throw new CorruptStateException(
                             file.name() + " has " + sizeBytes + " bytes, expected " + file.sizeBytes());
                 }
             }
-            Files.createDirectories(getStateDirectory(found.get()));
-            // Its publication may have stopped before the fsync, and the log is about to be cut to match it.
-            DurableFiles.syncPath(directory);
-            newest = manifest;
         } catch (NoSuchFileException | CorruptStateException e) {
             throw new CorruptStateException("cannot load " + found.get(), e);
+        }
+    }
+
+    private static CheckpointManifest readManifest(Path checkpointDirectory) throws IOException {
+        try {
+            return CheckpointManifest.decode(Files.readAllBytes(checkpointDirectory.resolve(MANIFEST_NAME)));
+        } catch (NoSuchFileException | CorruptStateException _) {
+            return CheckpointManifest.decode(Files.readAllBytes(checkpointDirectory.resolve(MANIFEST_COPY_NAME)));
         }
     }
 
@@ -135,6 +162,7 @@ final class CheckpointStore {
         try {
             checkpoint.writeTo(stateDirectory);
             publishCheckpoint(stagingDirectory, new CheckpointManifest(lastEntry, syncAndDigestFiles(stateDirectory)));
+            parity.retainFiles(newest, getStateDirectory(getDirectory(newest)));
         } finally {
             FileUtils.deleteFully(stagingDirectory);
         }
@@ -142,6 +170,7 @@ final class CheckpointStore {
 
     /** Makes {@code staged}, whose regular files are fsynced, the newest checkpoint. */
     void publishCheckpoint(Path staged, CheckpointManifest manifest) throws IOException {
+        Files.write(staged.resolve(MANIFEST_COPY_NAME), manifest.encode());
         DurableFiles.syncPath(Files.write(staged.resolve(MANIFEST_NAME), manifest.encode()));
         for (Path subdirectory : DurableFiles.findPaths(getStateDirectory(staged), BasicFileAttributes::isDirectory)) {
             DurableFiles.syncPath(subdirectory);
@@ -184,11 +213,7 @@ final class CheckpointStore {
             CheckpointManifest.StateFile file = previousFiles.get(name);
             if (file == null || !Files.exists(previousPath) || !Files.isSameFile(path, previousPath)) {
                 DurableFiles.syncPath(path);
-                long sizeBytes = Files.size(path);
-                try (InputStream input = Files.newInputStream(path)) {
-                    String digest = CheckpointManifest.copyAndDigest(input, OutputStream.nullOutputStream(), sizeBytes);
-                    file = new CheckpointManifest.StateFile(name, sizeBytes, digest);
-                }
+                file = new CheckpointManifest.StateFile(name, Files.size(path), parity.addFile(path));
             }
             files.add(file);
         }

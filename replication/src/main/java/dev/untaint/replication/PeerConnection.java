@@ -33,7 +33,8 @@ final class PeerConnection implements Closeable {
         FETCH_CHECKPOINT,
         CHECK_READINESS,
         START_ELECTION,
-        CHECK_INTEGRITY
+        CHECK_INTEGRITY,
+        CREATE_CHECKPOINT
     }
 
     private static final int ACCEPTED = 0;

@@ -4,6 +4,7 @@ import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.log.ReplicatedLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,6 +37,15 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
 
     /** Replaces the state machine, which has failed with {@code cause}, with one that is restored from the files. */
     void restartStateMachine(Throwable cause);
+
+    /**
+     * Restores the corrupt pages in a range of {@code file}, in place, and returns whether the range is intact now. That
+     * needs a file of the working directory that the newest checkpoint links under the same name.
+     */
+    boolean repairRange(Path file, long position, int byteCount);
+
+    /** Returns the disk space that {@link #repairRange} costs. */
+    long getParityBytes();
 
     /** Returns why the three replicas may have lost a committed entry, and so elect no leader; else an empty string. */
     String getLossEvidence();

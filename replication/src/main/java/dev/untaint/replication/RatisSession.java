@@ -196,6 +196,23 @@ final class RatisSession implements Closeable {
         }
     }
 
+    /** Replies once there is a checkpoint after the requested index, which replaces the corrupt one of a peer. */
+    void handleCreateCheckpoint(PeerConnection connection) throws IOException {
+        long afterIndex = connection.getInput().readLong();
+        if (driver.getAppliedIndex() <= afterIndex) {
+            throw new IOException("the applied index " + driver.getAppliedIndex() + " is not after " + afterIndex);
+        }
+        try {
+            if (context.checkpoints().getLastEntry().getIndex() <= afterIndex) {
+                awaitReply(driver.createCheckpoint(), connection);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw IOUtils.toInterruptedIOException("interrupted while creating a checkpoint", e);
+        }
+        connection.beginReply();
+    }
+
     void handleStartElection(PeerConnection connection) throws IOException {
         StartLeaderElectionReplyProto reply =
                 server.startLeaderElection(connection.readMessage(StartLeaderElectionRequestProto.parser()));
@@ -231,6 +248,7 @@ final class RatisSession implements Closeable {
         recordFailure(new IOException("the replica is stopping"));
         driver.stop();
         try {
+            RatisShutdown.closeDivision(division, context.options());
             server.close();
         } finally {
             driver.closeMachine();
@@ -253,8 +271,7 @@ final class RatisSession implements Closeable {
         });
     }
 
-    private AppendEntriesReplyProto awaitReply(Future<AppendEntriesReplyProto> reply, PeerConnection connection)
-            throws IOException, InterruptedException {
+    private <T> T awaitReply(Future<T> reply, PeerConnection connection) throws IOException, InterruptedException {
         while (true) {
             try {
                 return reply.get(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -70,6 +70,11 @@ public record ReplicaOptions(
                 settings);
     }
 
+    /** Returns the directory of the state machine's files, which each start replaces. */
+    Path getWorkingDirectory() {
+        return directory.resolve("work");
+    }
+
     UUID getGroupUuid() {
         return UUID.nameUUIDFromBytes((clusterId + '\n' + groupName).getBytes(StandardCharsets.UTF_8));
     }

@@ -44,6 +44,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private final FileChannel directoryLock;
     private final CheckpointTransfer transfer;
     private final CheckpointFetcher fetcher;
+    private final CheckpointRepairer repairer;
     private final Quarantine quarantine;
     private final MachineFailures failures = new MachineFailures();
     private final Thread thread;
@@ -70,7 +71,8 @@ final class ReplicaSupervisor implements RaftReplica {
         guard = context.guard();
         lineage = context.lineage();
         quarantine = context.logFiles().getQuarantine();
-        transfer = new CheckpointTransfer(options.directory(), context.network(), context.checkpoints());
+        transfer = new CheckpointTransfer(options, context.network(), context.checkpoints());
+        repairer = new CheckpointRepairer(context, transfer);
         fetcher = new CheckpointFetcher(options, transfer);
         thread = options.newThreadBuilder("supervisor").unstarted(this::superviseReplica);
     }
@@ -164,6 +166,16 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public boolean repairRange(Path file, long position, int byteCount) {
+        return repairer.repairRange(file, position, byteCount);
+    }
+
+    @Override
+    public long getParityBytes() {
+        return context.checkpoints().getParityBytes();
+    }
+
+    @Override
     public void restartStateMachine(Throwable cause) {
         failures.reportFailure(cause);
         StateMachineDriver current = driver;
@@ -220,7 +232,7 @@ final class ReplicaSupervisor implements RaftReplica {
                 try {
                     runSession();
                 } catch (CorruptStateException e) {
-                    discardCorruptState(e);
+                    handleCorruption(e);
                 }
             } catch (IOException | RuntimeException | Error e) {
                 // The message of a FileSystemException may be only a path.
@@ -254,7 +266,7 @@ final class ReplicaSupervisor implements RaftReplica {
         if (storedStatus == null) {
             loadFiles();
         }
-        Path workingDirectory = options.directory().resolve("work");
+        Path workingDirectory = options.getWorkingDirectory();
         FileUtils.deleteFully(workingDirectory);
         quarantine.deleteIfLargerThan(freeBytes.getAsLong() - START_FREE_BYTES, context.network());
         checkFreeSpace(START_FREE_BYTES);
@@ -353,15 +365,24 @@ final class ReplicaSupervisor implements RaftReplica {
         }
     }
 
+    private void handleCorruption(CorruptStateException corruption) throws IOException {
+        LOG.error("{}: the state is corrupt", options.groupName(), corruption);
+        stopReason = "repairing its files: " + corruption.getMessage();
+        fetcher.cancelFetch();
+        if (repairer.repairCheckpoint(corruption)) {
+            storedStatus = null;
+        } else {
+            discardCorruptState(corruption);
+        }
+    }
+
     /**
      * Moves the log and the checkpoints to the quarantine once both peers are caught up. A replica announces its
      * corruption before it asks, so a defect that all three take for corruption cannot make two of them do so.
      */
     private void discardCorruptState(CorruptStateException corruption) throws IOException {
-        LOG.error("{}: the state is corrupt", options.groupName(), corruption);
         storedStatus = new PeerStatus(guard.getMinTerm(), TermIndex.INITIAL_VALUE, PeerStatus.Health.CORRUPT);
         guard.resetVoteFloor();
-        fetcher.cancelFetch();
         try {
             do {
                 stopReason = "waiting for both other replicas to rebuild this one: " + corruption.getMessage();
@@ -423,7 +444,9 @@ final class ReplicaSupervisor implements RaftReplica {
                 requireSession();
                 fetcher.handleOffer(connection, context.checkpoints().getLastEntry());
             }
-            case FETCH_CHECKPOINT -> transfer.sendCheckpoint(connection, this::reportCorruption);
+            case FETCH_CHECKPOINT ->
+                CheckpointSource.serveCheckpoint(connection, context.checkpoints(), this::reportCorruption);
+            case CREATE_CHECKPOINT -> requireSession().handleCreateCheckpoint(connection);
             case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection);
             case START_ELECTION -> requireSession().handleStartElection(connection);
         }

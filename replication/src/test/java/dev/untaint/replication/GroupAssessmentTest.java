@@ -57,7 +57,7 @@ class GroupAssessmentTest {
     void replicaThatHasNotCaughtUpStillCountsAsLost() {
         PeerStatus holder = createStatus(TermIndex.valueOf(1, 9), TermIndex.valueOf(1, 9), 1, FIRST);
         PeerStatus partial = createWithoutLineage(1, 4)
-                .withLineage(assertHealthy(EMPTY, holder, holder).getLineage());
+                .withLineage(assertHealthy(EMPTY, holder, holder).createInitialLineage(0));
 
         assertThat(new GroupAssessment(List.of(partial, EMPTY, holder)).findLossEvidence())
                 .startsWith("replicas 0 and 1");

@@ -40,7 +40,12 @@ final class GroupMachine extends HostedMachine<LogGroup> {
         GroupSnapshotFiles files = new GroupSnapshotFiles(workingDirectory);
         GroupSnapshot snapshot = checkpointDirectory == null ? GroupSnapshot.EMPTY : files.read(checkpointDirectory);
         SegmentHistory history = SegmentHistory.open(
-                workingDirectory, checkpointDirectory, node.topology(), indexesEnabled, log::restartStateMachine);
+                workingDirectory,
+                checkpointDirectory,
+                node.topology(),
+                indexesEnabled,
+                log::repairRange,
+                log::restartStateMachine);
         FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
         LogGroup group = new LogGroup(node.withEnvironment(guard.createEnvironment()), log, snapshot, history);
         return new GroupMachine(group, guard, node.clusterClock(), history, files);

@@ -1,0 +1,58 @@
+package dev.untaint.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class RatisShutdownTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void replicaRestartsIfCacheEvictionWaitsForTheClosingLog() throws Exception {
+        try (TestGroup group = new TestGroup(directory, TestGroup.SMALL_THRESHOLD_BYTES)) {
+            group.assertConverges();
+            TestReplica leader = group.awaitLeader();
+            // The leader keeps old segments for a follower that is behind, but evicts them from its cache.
+            group.getOthers(leader).getFirst().stop();
+            group.commitCommands(24);
+            RaftLog log = FieldSupport.EXTRACTION
+                    .fieldValue("session.division", RaftServer.Division.class, leader.getLog())
+                    .getRaftLog();
+            var lock = FieldSupport.EXTRACTION.fieldValue("lock", ReentrantReadWriteLock.class, log);
+            Thread eviction = FieldSupport.EXTRACTION
+                                    .fieldValue("cacheEviction.daemon", AtomicReference.class, log)
+                                    .get()
+                            instanceof Thread thread
+                    ? thread
+                    : Thread.currentThread();
+            int callCount = leader.getFactoryCallCount();
+            lock.readLock().lock();
+            try {
+                leader.getLog().restartStateMachine(new IllegalStateException("injected failure"));
+                TestGroup.waitUntil(
+                        "the close",
+                        () -> Thread.getAllStackTraces().keySet().stream()
+                                .anyMatch(other -> other.getName().endsWith("-close") && lock.hasQueuedThread(other)));
+                for (long index = log.getStartIndex(); index < log.getNextIndex(); index++) {
+                    assertThat(log.get(index)).isNotNull();
+                }
+                TestGroup.waitUntil("the eviction", () -> lock.hasQueuedThread(eviction));
+            } finally {
+                lock.readLock().unlock();
+            }
+            TestGroup.waitUntil("the restart", () -> leader.getFactoryCallCount() > callCount);
+            group.startAll();
+            group.assertConverges();
+        }
+    }
+}
