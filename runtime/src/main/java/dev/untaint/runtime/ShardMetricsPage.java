@@ -1,7 +1,7 @@
 package dev.untaint.runtime;
 
-import dev.untaint.core.shard.Counter;
 import dev.untaint.core.shard.ShardMetrics;
+import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.metrics.MetricsPage;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

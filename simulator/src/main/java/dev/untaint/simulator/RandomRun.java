@@ -1,7 +1,7 @@
 package dev.untaint.simulator;
 
-import dev.untaint.core.shard.Limits;
-import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.step.Limits;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.EventQueue;

@@ -7,7 +7,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;

@@ -16,7 +16,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.ShardNode;

@@ -9,7 +9,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableRecord;

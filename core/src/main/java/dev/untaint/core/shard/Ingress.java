@@ -5,6 +5,15 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.shard.call.Call;
+import dev.untaint.core.shard.call.Origin;
+import dev.untaint.core.shard.call.OutgoingCalls;
+import dev.untaint.core.shard.call.PendingReplies;
+import dev.untaint.core.shard.stream.Counter;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.StepException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -41,7 +50,7 @@ final class Ingress {
         }
 
         @Override
-        void fail(String reason) {
+        protected void fail(String reason) {
             respond(IngressResponse.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
         }
     }
@@ -129,7 +138,7 @@ final class Ingress {
     }
 
     void onForwardReply(CallMessage.ForwardReply reply) {
-        if (session.pendingReplies.remove(reply.callId()) instanceof ForwardedRequest request) {
+        if (session.calls.pendingReplies.remove(reply.callId()) instanceof ForwardedRequest request) {
             request.respond(new IngressResponse(
                     new CallOutput(reply.outcome(), reply.body()),
                     reply.requestId(),
@@ -180,8 +189,8 @@ final class Ingress {
         countRequest(1, request.input().length);
         boolean command = !findPublicHandler(request.handler()).query();
         var entry = new ForwardedRequest(ownerId, request.input().length, command, onResponse);
-        long callId = session.pendingReplies.add(entry);
-        session.pendingReplies.send(
+        long callId = session.calls.pendingReplies.add(entry);
+        session.calls.pendingReplies.send(
                 entry,
                 new CallMessage.Forward(
                         callId,
@@ -208,7 +217,7 @@ final class Ingress {
             @Nullable Forwarded forwarded) {
         String saturation = handler.query() ? null : session.findSaturation();
         ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
-        limiter.tolerateBacklog(session.holds.getRecoveryEndMillis());
+        limiter.tolerateBacklog(session.calls.holds.getRecoveryEndMillis());
         if (saturation != null) {
             refuse(onResponse, saturation);
         } else if (!limiter.tryAcquire()) {
@@ -218,7 +227,7 @@ final class Ingress {
             countRequest(1, request.input().length);
             RequestInfo info = new RequestInfo(Ids.NONE, Ids.NONE, request.principal(), request.traceId());
             Client client = new Client(limiter, onResponse, forwarded);
-            session.calls.startRoot(new Call(
+            session.calls.runner.startRoot(new Call(
                     client,
                     info,
                     Call.NO_EPOCH,

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.step.CallOutput;
 
 /** The response to a client. {@code requestId} is {@link Ids#NONE} if the request did not start, or is not known to. */
 public record IngressResponse(CallOutput output, long requestId, int epoch, boolean underRepair) {

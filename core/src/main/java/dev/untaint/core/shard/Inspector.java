@@ -11,6 +11,11 @@ import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.key.KeyState;
+import dev.untaint.core.shard.repair.CleanValues;
+import dev.untaint.core.shard.stream.Counter;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.StepException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,11 +52,11 @@ final class Inspector {
             return;
         }
         activeCount++;
-        long recordedBeforeMillis = session.admission.getOldestStepMillis(now);
+        long recordedBeforeMillis = session.calls.admission.getOldestStepMillis(now);
         Runnable answer =
                 () -> evaluateKeys(question, keys -> sendAnswer(senderNodeId, question, recordedBeforeMillis, keys));
         if (question.flush()) {
-            session.queryBuffer.flush();
+            session.calls.queryBuffer.flush();
             flushPosition = session.stream.getLastPosition();
         }
         if (question.flush() || !question.keys().isEmpty()) {

@@ -3,19 +3,31 @@ package dev.untaint.core.shard;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.shard.call.CallComponents;
+import dev.untaint.core.shard.call.IncomingLinks;
+import dev.untaint.core.shard.key.KeyCache;
+import dev.untaint.core.shard.outbox.Effects;
+import dev.untaint.core.shard.outbox.Outbox;
+import dev.untaint.core.shard.repair.FeedStore;
+import dev.untaint.core.shard.repair.RepairFollower;
+import dev.untaint.core.shard.stream.IdGenerator;
+import dev.untaint.core.shard.stream.RecoveredState;
+import dev.untaint.core.shard.stream.Recovery;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.shard.stream.StoreWriter;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * All that a shard knows during one ownership of its stream, from asking for it until it is closed or released. The
- * parts reach each other through this object. Closing it silences their timers and callbacks, so discarding the
- * shard's memory is the same as a restart.
+ * Assembles all that a shard knows during one ownership of its stream, from requesting it until it is closed or
+ * released. Each package uses only those to its right, and reaches the others through {@link SessionUpcalls}.
+ *
+ * <pre>
+ * shard -> call -> repair -> outbox, key -> stream
+ * </pre>
  */
-final class Session {
-    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+final class Session extends SessionScope {
     private static final long DEADLINE_CHECK_MILLIS = 250;
     /** Calls wait out a shorter outage, such as a restart or a log failover. After this long they fail at once. */
     private static final long OUTAGE_MILLIS = 5_000;
@@ -24,73 +36,35 @@ final class Session {
     /** Beyond this one, command steps wait. */
     private static final long FULL_BACKLOG_BYTES = 48 << 20;
 
-    final StoreWriter storeWriter;
-    final StreamWriter stream;
     final Recovery recovery;
     final KeyCache cache;
-    final Ingress ingress;
-    final Admission admission;
-    final CallRunner calls;
-    final Confirmations confirmations;
-    final PendingReplies pendingReplies;
-    final OutgoingCalls outgoingCalls;
-    final IncomingCalls incomingCalls;
-    final QueryBuffer queryBuffer;
     final Outbox outbox;
-    final Inbox inbox;
-    final InterruptedChildren interruptedChildren;
-    final OutgoingLinks outgoingLinks;
-    final IncomingLinks incomingLinks;
-    final GracefulStop stop;
     final Effects effects;
-    final Lookups lookups;
     final RepairFollower repair;
-    final HoldStatistics holds;
-    final KeyHandover handover;
-    final PolicyFollower policy;
+    final CallComponents calls;
+    final Ingress ingress;
     final Inspector inspector;
-
-    private final ShardContext context;
-    private final Consumer<RuntimeException> onCorruption;
     private long notBeforeMillis;
     private long lastServingMillis;
     private long deadlineCheckMillis;
     private boolean recovered;
-    private boolean draining;
-    private boolean closed;
 
     Session(
             ShardContext context,
             StoreWriter storeWriter,
+            FeedStore feedStore,
             IncomingLinks incomingLinks,
             Consumer<RuntimeException> onCorruption) {
-        this.context = context;
-        this.storeWriter = storeWriter;
-        this.incomingLinks = incomingLinks;
-        this.onCorruption = onCorruption;
+        super(context, storeWriter, onCorruption);
         lastServingMillis = context.getMonotonicMillis();
-        stream = new StreamWriter(this, context);
+        SessionUpcalls upcalls = new SessionUpcalls(this);
         recovery = new Recovery(this, context);
         cache = new KeyCache(context, storeWriter);
+        outbox = new Outbox(this, context, upcalls);
+        effects = new Effects(this, context, upcalls);
+        repair = new RepairFollower(this, context, upcalls, feedStore, cache, outbox, effects);
+        calls = new CallComponents(this, context, incomingLinks, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
-        admission = new Admission(this, context);
-        calls = new CallRunner(this, context);
-        confirmations = new Confirmations(this, context);
-        pendingReplies = new PendingReplies(this, context);
-        outgoingCalls = new OutgoingCalls(this, context);
-        incomingCalls = new IncomingCalls(this, context);
-        queryBuffer = new QueryBuffer(this, context);
-        outbox = new Outbox(this, context);
-        inbox = new Inbox(this, context);
-        interruptedChildren = new InterruptedChildren(this, context);
-        outgoingLinks = new OutgoingLinks(this, context);
-        stop = new GracefulStop(this, context);
-        effects = new Effects(this, context);
-        lookups = new Lookups(this, context);
-        repair = new RepairFollower(this, context);
-        holds = new HoldStatistics(context);
-        handover = new KeyHandover(this, context);
-        policy = new PolicyFollower(this, context);
         inspector = new Inspector(this, context);
     }
 
@@ -117,25 +91,30 @@ final class Session {
     void onLayoutChanged() {
         outbox.rerouteEntries();
         effects.releaseHeldEffects();
-        execute(admission::retryParkedCalls);
+        execute(calls.admission::retryParkedCalls);
     }
 
-    void onRecovered(RecoveredState state) {
+    @Override
+    protected void onRecovered(RecoveredState state) {
         Runnable restoreEffects = () -> effects.restore(() -> finishRecovery(state));
-        outbox.restore(state, () -> inbox.markers.restore(state, () -> interruptedChildren.restore(restoreEffects)));
+        outbox.restore(
+                state,
+                () -> calls.inbox.markers.restore(state, () -> outbox.interruptedChildren.restore(restoreEffects)));
     }
 
     private void finishRecovery(RecoveredState state) {
-        policy.resubmitter.restore(state);
+        calls.policy.resubmitter.restore(state);
         recovered = true;
         repair.restore(state);
     }
 
-    boolean isRecovered() {
+    @Override
+    public boolean isRecovered() {
         return recovered;
     }
 
-    boolean isServing(long nowMillis) {
+    @Override
+    public boolean isServing(long nowMillis) {
         return !closed
                 && repair.isCaughtUp()
                 && stream.hasLease(nowMillis)
@@ -143,22 +122,18 @@ final class Session {
                 && context.ids.hasCapacity();
     }
 
-    /** Returns whether the shard may start deliveries, effects and compensators. */
-    boolean isDispatching(long nowMillis) {
-        return !draining && isServing(nowMillis);
-    }
-
-    /** For a shard that is not serving: returns whether calls should fail instead of waiting. */
-    boolean isOutOfService(long nowMillis) {
+    @Override
+    public boolean isOutOfService(long nowMillis) {
         return closed || !context.groupStopReason.isEmpty() || nowMillis - lastServingMillis > OUTAGE_MILLIS;
     }
 
-    boolean isBacklogFull() {
+    @Override
+    public boolean isBacklogFull() {
         return Math.max(stream.getBacklogBytes(), storeWriter.getBacklogBytes()) >= FULL_BACKLOG_BYTES;
     }
 
-    /** Returns why the shard needs fewer commands, or null. */
-    @Nullable String findSaturation() {
+    @Override
+    public @Nullable String findSaturation() {
         if (stream.getBacklogBytes() >= SATURATED_BACKLOG_BYTES) {
             return "a backlog of records for its log";
         } else if (storeWriter.getBacklogBytes() >= SATURATED_BACKLOG_BYTES) {
@@ -169,16 +144,9 @@ final class Session {
         return effects.isSaturated() ? "a backlog of effects" : null;
     }
 
-    @Nullable StreamSummary createSummary() {
+    @Override
+    protected @Nullable StreamSummary createSummary() {
         return recovered ? repair.createSummary(outbox.getPendingCount(), effects.getPendingCount()) : null;
-    }
-
-    void onStoreError(@Nullable RuntimeException error) {
-        if (error != null && StoreWriter.isCorruption(error)) {
-            execute(() -> onCorruption.accept(error));
-        } else if (error != null) {
-            LOG.error("{} cannot read its store", context.info.getName(), error);
-        }
     }
 
     void onTick(long nowMillis) {
@@ -187,102 +155,65 @@ final class Session {
         }
         if (nowMillis >= deadlineCheckMillis) {
             deadlineCheckMillis = nowMillis + DEADLINE_CHECK_MILLIS;
-            calls.checkDeadlines(nowMillis);
-            pendingReplies.checkDeadlines(nowMillis);
-            incomingCalls.repeatConfirmRequests();
+            calls.runner.checkDeadlines(nowMillis);
+            calls.pendingReplies.checkDeadlines(nowMillis);
+            calls.incomingCalls.repeatConfirmRequests();
         }
-        admission.retryParkedCalls();
+        calls.admission.retryParkedCalls();
         ingress.onTick(nowMillis);
         recovery.onTick(nowMillis);
-        queryBuffer.onTick(nowMillis);
+        calls.queryBuffer.onTick(nowMillis);
         outbox.onTick(nowMillis);
-        inbox.markers.onTick(nowMillis);
-        outgoingLinks.onTick(nowMillis);
-        stop.onTick(nowMillis);
+        calls.inbox.markers.onTick(nowMillis);
+        calls.outgoingLinks.onTick(nowMillis);
+        calls.stop.onTick(nowMillis);
         effects.onTick(nowMillis);
-        lookups.onTick(nowMillis);
+        repair.lookups.onTick(nowMillis);
         repair.onTick(nowMillis);
-        policy.onTick(nowMillis);
+        calls.policy.onTick(nowMillis);
         stream.onTick(nowMillis);
     }
 
-    void onCallMessage(int senderNodeId, CallMessage message) {
+    @Override
+    protected void onCallMessage(int senderNodeId, CallMessage message) {
         switch (message) {
             case CallMessage.Forward forward -> ingress.onForward(senderNodeId, forward);
             case CallMessage.ForwardReply reply -> ingress.onForwardReply(reply);
-            case CallMessage.Invoke invoke -> incomingCalls.onInvoke(senderNodeId, invoke);
-            case CallMessage.RedirectedInvoke(int nodeId, var invoke) -> incomingCalls.onInvoke(nodeId, invoke);
+            case CallMessage.Invoke invoke -> calls.incomingCalls.onInvoke(senderNodeId, invoke);
+            case CallMessage.RedirectedInvoke(int nodeId, var invoke) -> calls.incomingCalls.onInvoke(nodeId, invoke);
             case CallMessage.RedirectedForward(int nodeId, var forward) -> ingress.onForward(nodeId, forward);
-            case CallMessage.Reply reply -> outgoingCalls.onReply(senderNodeId, reply);
-            case CallMessage.Confirm confirm -> outgoingCalls.onConfirm(confirm);
-            case CallMessage.CallerConfirm confirm -> incomingCalls.onCallerConfirm(senderNodeId, confirm);
-            case CallMessage.CallerConfirmRequest(long callId) -> outgoingCalls.onConfirmRequest(senderNodeId, callId);
-            case CallMessage.KeepAlive(long callId) -> pendingReplies.keepAlive(callId);
+            case CallMessage.Reply reply -> calls.outgoingCalls.onReply(senderNodeId, reply);
+            case CallMessage.Confirm confirm -> calls.outgoingCalls.onConfirm(confirm);
+            case CallMessage.CallerConfirm confirm -> calls.incomingCalls.onCallerConfirm(senderNodeId, confirm);
+            case CallMessage.CallerConfirmRequest(long callId) ->
+                calls.outgoingCalls.onConfirmRequest(senderNodeId, callId);
+            case CallMessage.KeepAlive(long callId) -> calls.pendingReplies.keepAlive(callId);
             case CallMessage.Probe _ -> send(senderNodeId, new CallMessage.ProbeReply());
-            case CallMessage.ProbeReply _ -> pendingReplies.onProbeReply(senderNodeId);
-            case CallMessage.LinkSync sync -> incomingLinks.onSync(senderNodeId, sync);
-            case CallMessage.LinkState state -> outgoingLinks.onLinkState(senderNodeId, state);
+            case CallMessage.ProbeReply _ -> calls.pendingReplies.onProbeReply(senderNodeId);
+            case CallMessage.LinkSync sync -> calls.incomingLinks.onSync(senderNodeId, sync);
+            case CallMessage.LinkState state -> calls.outgoingLinks.onLinkState(senderNodeId, state);
             case CallMessage.LinkInvoke(long linkId, var invoke) ->
-                incomingCalls.onLinkInvoke(senderNodeId, linkId, invoke);
-            case CallMessage.Deferred deferred -> outgoingLinks.onDeferred(senderNodeId, deferred);
-            case CallMessage.LinkClosed(long linkId) -> outgoingLinks.onLinkClosed(senderNodeId, linkId);
-            case CallMessage.Stopping(long[] requestIds) -> stop.onAnnouncement(senderNodeId, requestIds);
+                calls.incomingCalls.onLinkInvoke(senderNodeId, linkId, invoke);
+            case CallMessage.Deferred deferred -> calls.outgoingLinks.onDeferred(senderNodeId, deferred);
+            case CallMessage.LinkClosed(long linkId) -> calls.outgoingLinks.onLinkClosed(senderNodeId, linkId);
+            case CallMessage.Stopping(long[] requestIds) -> calls.stop.onAnnouncement(senderNodeId, requestIds);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
-            case CallMessage.Deliver delivery -> inbox.onDeliver(delivery);
+            case CallMessage.Deliver delivery -> calls.inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);
         }
     }
 
-    /** A message to this shard stays in the process, and is neither encoded nor lost. */
-    void send(int nodeId, CallMessage message) {
-        if (nodeId == context.info.id()) {
-            execute(() -> onCallMessage(nodeId, message));
-        } else {
-            context.environment.network().send(nodeId, message);
-        }
-    }
-
-    /** Runs {@code task} after the current one, unless the session is closed by then. */
-    void execute(Runnable task) {
-        context.events.execute(() -> {
-            if (!closed) {
-                task.run();
-            }
-        });
-    }
-
-    void schedule(long delayMillis, Runnable task) {
-        context.environment.clock().schedule(delayMillis, () -> execute(task));
-    }
-
-    <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
-        context.environment.background().submit(task, guard(onSuccess), guard(onFailure));
-    }
-
-    /** Wraps a callback for the owner thread, as {@link #execute} does. */
-    <T> Consumer<T> guard(Consumer<T> callback) {
-        return value -> execute(() -> callback.accept(value));
-    }
-
     /** Takes no more requests, deliveries or effects. {@link GracefulStop} decides about calls. */
     void drain() {
-        stop.start();
+        calls.stop.start();
         draining = true;
-    }
-
-    boolean isDraining() {
-        return draining;
-    }
-
-    boolean isIdle() {
-        return calls.getCallCount() == 0 && pendingReplies.isEmpty() && !effects.hasRunningAttempts();
     }
 
     /** Fails everything in progress. The session then fails each new call at once. */
     void close(String reason) {
         closed = true;
         draining = true;
-        calls.abortAll(context.info.getName() + " " + reason);
-        pendingReplies.failEntries(_ -> true, "had not answered when " + context.info.getName() + " " + reason);
+        calls.runner.abortAll(context.info.getName() + " " + reason);
+        calls.pendingReplies.failEntries(_ -> true, "had not answered when " + context.info.getName() + " " + reason);
     }
 }

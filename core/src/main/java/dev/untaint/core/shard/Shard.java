@@ -13,6 +13,16 @@ import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.shard.call.GracefulStop;
+import dev.untaint.core.shard.call.IncomingLinks;
+import dev.untaint.core.shard.call.PendingReplies;
+import dev.untaint.core.shard.repair.FeedStore;
+import dev.untaint.core.shard.stream.Counter;
+import dev.untaint.core.shard.stream.ReceiptKeeper;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.shard.stream.StoreWriter;
+import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Store;
@@ -59,6 +69,7 @@ public final class Shard {
 
     private final ShardContext context;
     private final StoreWriter storeWriter;
+    private final FeedStore feedStore;
     private final IncomingLinks incomingLinks;
     private final ReceiptKeeper receipts;
     private final long processId;
@@ -92,12 +103,13 @@ public final class Shard {
             Store store,
             Store feedStore,
             ServiceCode code) {
-        context = new ShardContext(info, topology, options, environment, store, feedStore, code);
+        context = new ShardContext(info, topology, options, environment, store, code);
+        this.feedStore = new FeedStore(context, feedStore);
         storeWriter = new StoreWriter(context, this::rebuildStore);
         incomingLinks = new IncomingLinks(context);
         receipts = new ReceiptKeeper(context, storeWriter);
         processId = environment.random().nextLong();
-        session = new Session(context, storeWriter, incomingLinks, this::rebuildStore);
+        session = new Session(context, storeWriter, this.feedStore, incomingLinks, this::rebuildStore);
         context.events.setRecovery(() -> restartSession("has failed with an internal error"));
     }
 
@@ -114,9 +126,9 @@ public final class Shard {
             } else if (message instanceof InspectionMessage.Inspect question) {
                 session.inspector.onInspect(senderNodeId, question);
             } else if (message instanceof InspectionMessage.ListChildren question) {
-                session.interruptedChildren.onListChildren(senderNodeId, question);
+                session.outbox.interruptedChildren.onListChildren(senderNodeId, question);
             } else if (message instanceof InspectionMessage.DismissChildren order) {
-                session.interruptedChildren.onDismissChildren(senderNodeId, order);
+                session.outbox.interruptedChildren.onDismissChildren(senderNodeId, order);
             } else if (message instanceof StreamMessage.FromGroup fromGroup
                     && NodeIds.isLogNode(senderNodeId)
                     && phase != Phase.STOPPED) {
@@ -130,7 +142,7 @@ public final class Shard {
         if (kind == MessagePolicy.Awaited.CHILD_REQUEST) {
             return session.outbox.findReceiver(id);
         }
-        PendingReplies.Entry entry = session.pendingReplies.find(id);
+        PendingReplies.Entry entry = session.calls.pendingReplies.find(id);
         return entry == null ? MessagePolicy.NO_RESPONDER : entry.nodeId;
     }
 
@@ -140,10 +152,10 @@ public final class Shard {
             if (context.group.isLeader(nodeId)) {
                 session.stream.onLeaderLost(-1);
             }
-            session.pendingReplies.onDisconnect(nodeId);
-            session.incomingCalls.onDisconnect(nodeId);
+            session.calls.pendingReplies.onDisconnect(nodeId);
+            session.calls.incomingCalls.onDisconnect(nodeId);
             session.outbox.onDisconnect(nodeId);
-            session.outgoingLinks.onDisconnect(nodeId);
+            session.calls.outgoingLinks.onDisconnect(nodeId);
             incomingLinks.onDisconnect(nodeId);
         });
     }
@@ -193,14 +205,16 @@ public final class Shard {
                 context.getCounts(),
                 isServing(),
                 session.repair.getEpoch(),
-                session.calls.getCallCount(),
+                session.calls.runner.getCallCount(),
                 session.outbox.getPendingCount(),
                 session.outbox.getWaitingCount(CallMessage.WaitCause.BLOCKED),
-                session.outgoingLinks.getWaitingCount(),
-                session.interruptedChildren.getCount(),
+                session.calls.outgoingLinks.getWaitingCount(),
+                session.outbox.interruptedChildren.getCount(),
                 session.effects.getPendingCount(),
-                session.policy.effectHolds.getHeldCount(),
-                session.outbox.getHeapBytes() + session.effects.getHeapBytes() + session.inbox.markers.getHeapBytes(),
+                session.effects.holds.getHeldCount(),
+                session.outbox.getHeapBytes()
+                        + session.effects.getHeapBytes()
+                        + session.calls.inbox.markers.getHeapBytes(),
                 session.stream.getBacklogBytes(),
                 session.cache.getBytes());
     }
@@ -227,9 +241,9 @@ public final class Shard {
     }
 
     private void continueDrain(long nowMillis) {
-        if (session.stop.advance(nowMillis)) {
+        if (session.calls.stop.advance(nowMillis)) {
             session.close("is stopping");
-            session.queryBuffer.flush();
+            session.calls.queryBuffer.flush();
             session.stream.release();
             enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
         }
@@ -267,7 +281,7 @@ public final class Shard {
                 session.stream.onAck(ack.sequence());
                 receipts.onAck(ack, session.stream.getDurablePosition());
                 followLeader(senderNodeId, ack.term());
-                session.admission.retryParkedCalls();
+                session.calls.admission.retryParkedCalls();
             }
             case StreamMessage.ShardDirective directive
             when directive.writerEpoch() == writerEpoch -> {
@@ -281,13 +295,14 @@ public final class Shard {
             }
             case StreamMessage.NotLeader(int leaderReplica)
             when context.group.isLeader(senderNodeId) -> session.stream.onLeaderLost(leaderReplica);
-            case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.policy.onMessage(reply);
+            case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.calls.policy.onMessage(reply);
             case StreamMessage.GroupStopped(String reason)
             when phase == Phase.OPENING || receipts.isChecking() -> onGroupStopped(reason);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
-            case StreamMessage.RecentMembers members -> session.lookups.onRecentMembers(members);
-            case StreamMessage.LookupResult result when phase != Phase.RELEASING -> session.lookups.onResult(result);
+            case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);
+            case StreamMessage.LookupResult result
+            when phase != Phase.RELEASING -> session.repair.lookups.onResult(result);
             default -> {
                 // It belongs to an earlier session, or comes from a replica that the shard has turned away from.
             }
@@ -385,7 +400,7 @@ public final class Shard {
         try {
             session.close(reason);
         } finally {
-            session = new Session(context, storeWriter, incomingLinks, this::rebuildStore);
+            session = new Session(context, storeWriter, this.feedStore, incomingLinks, this::rebuildStore);
             openSequence++;
             requestStream();
         }

@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.shard.stream.Counter;
 import java.util.Map;
 
 /**

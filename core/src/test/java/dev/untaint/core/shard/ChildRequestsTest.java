@@ -9,6 +9,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.stream.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -7,6 +7,7 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.outbox.Effects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,14 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Value;
+import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.StepContext;
+import dev.untaint.core.step.StepException;
+import dev.untaint.core.step.StepResult;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A service whose handlers are lists of steps. A handler is a query if its name starts with "query". */
-final class FakeService implements ServiceCode {
+public final class FakeService implements ServiceCode {
     static final StepResult DONE = new StepResult.Return(new byte[0]);
 
     /** One step. Returning null leaves it running. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.step.Limits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;

@@ -10,6 +10,7 @@ import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -18,6 +18,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.stream.ShardOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

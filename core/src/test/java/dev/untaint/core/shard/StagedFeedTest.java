@@ -12,6 +12,8 @@ import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.step.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -8,6 +8,7 @@ import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.step.StepResult;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.StoreLayout;

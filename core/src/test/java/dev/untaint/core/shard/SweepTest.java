@@ -10,6 +10,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.StreamRecord.Compensated;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.step.Limits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.step.StepResult;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.shard.Execution;
-import dev.untaint.core.shard.StepContext;
-import dev.untaint.core.shard.StepResult;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.StepContext;
+import dev.untaint.core.step.StepResult;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;

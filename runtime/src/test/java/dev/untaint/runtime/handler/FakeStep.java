@@ -1,9 +1,9 @@
 package dev.untaint.runtime.handler;
 
 import dev.untaint.core.record.Value;
-import dev.untaint.core.shard.CallOutput;
-import dev.untaint.core.shard.StepContext;
-import dev.untaint.core.shard.StepResult;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.StepContext;
+import dev.untaint.core.step.StepResult;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;

@@ -14,7 +14,7 @@ import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.MemoryHistory;
-import dev.untaint.core.shard.ServiceCode;
+import dev.untaint.core.step.ServiceCode;
 import dev.untaint.simulator.environment.Checkpoint;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.MachineClock;

@@ -2,7 +2,7 @@ package dev.untaint.simulator.cluster;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.shard.ShardOptions;
+import dev.untaint.core.shard.stream.ShardOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.shard.Invocation;
+import dev.untaint.core.step.Invocation;
 import dev.untaint.simulator.cluster.DurableRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

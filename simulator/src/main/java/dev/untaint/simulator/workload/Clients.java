@@ -2,8 +2,8 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
-import dev.untaint.core.shard.CallOutput;
 import dev.untaint.core.shard.IngressRequest;
+import dev.untaint.core.step.CallOutput;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Value;
 import dev.untaint.core.resubmission.ServiceTraits;
-import dev.untaint.core.shard.Execution;
-import dev.untaint.core.shard.HandlerInfo;
-import dev.untaint.core.shard.Invocation;
-import dev.untaint.core.shard.ServiceCode;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.ServiceCode;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Set;

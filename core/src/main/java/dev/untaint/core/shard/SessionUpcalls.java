@@ -1,0 +1,122 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.WorkShare;
+import dev.untaint.core.shard.outbox.OutboxHost;
+import dev.untaint.core.shard.repair.RepairHost;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Every call from a lower package of a {@link Session} to a higher one. */
+final class SessionUpcalls implements OutboxHost, RepairHost {
+    private final Session session;
+
+    SessionUpcalls(Session session) {
+        this.session = session;
+    }
+
+    @Override
+    public void lookUpRequest(RequestInfo request, int epoch, LookupListener listener) {
+        session.repair.lookups.add(request, epoch, listener);
+    }
+
+    @Override
+    public boolean isHoldingCommands() {
+        return session.repair.isHoldingCommands();
+    }
+
+    @Override
+    public boolean isMemberEffect(long effectId) {
+        return session.repair.isMemberEffect(effectId);
+    }
+
+    @Override
+    public Policy getPolicy() {
+        return session.calls.policy.getPolicy();
+    }
+
+    @Override
+    public boolean isKeyDraining(String key) {
+        return session.calls.handover.isDraining(key);
+    }
+
+    @Override
+    public long getIdFloorMillis() {
+        return session.calls.admission.getIdFloorMillis();
+    }
+
+    @Override
+    public void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome) {
+        session.calls.policy.resubmitter.onEnded(request, send, outcome);
+    }
+
+    @Override
+    public boolean hasCommandSteps() {
+        return session.calls.admission.hasCommandSteps();
+    }
+
+    @Override
+    public void retryParkedCalls() {
+        session.calls.admission.retryParkedCalls();
+    }
+
+    @Override
+    public void extendDeadlines(Set<String> keys, long nowMillis) {
+        session.calls.runner.extendDeadlines(keys, nowMillis);
+    }
+
+    @Override
+    public void discardQueryAttemptsBefore(int epoch) {
+        session.calls.queryBuffer.discardAttemptsBefore(epoch);
+    }
+
+    @Override
+    public void onActivation() {
+        session.calls.holds.onActivation();
+    }
+
+    @Override
+    public long getLongestHoldMillis() {
+        return session.calls.holds.getLongestMillis();
+    }
+
+    @Override
+    public boolean hasHoldBacklog() {
+        return session.calls.holds.hasBacklog();
+    }
+
+    @Override
+    public long[] takeTimedOutRequestIds() {
+        return session.calls.holds.takeTimedOutRequestIds();
+    }
+
+    @Override
+    public void onKeyDrain(StreamMessage.@Nullable KeyDrain drain) {
+        session.calls.handover.onDirective(drain);
+    }
+
+    @Override
+    public void onPolicy(Policy policy) {
+        session.calls.policy.onPolicy(policy);
+    }
+
+    @Override
+    public StreamMessage.PolicyStatus reportPolicyStatus() {
+        return session.calls.policy.reportStatus();
+    }
+
+    @Override
+    public LiveLoad getLoad(WorkShare share) {
+        return session.ingress.loadMeter.getLoad(share);
+    }
+
+    @Override
+    public long getRecoveredPageCount() {
+        return session.recovery.getPageCount();
+    }
+}

@@ -1,0 +1,178 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.Execution;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one call on this shard. Owner thread only.
+ *
+ * <pre>
+ * ADMITTING -> RUNNING -> WAITING -> ADMITTING ...    a step, then its callees, its sleep or its confirmations
+ * RUNNING -> WAITING -> ENDED                         the last step, then the log
+ * ADMITTING -> WAITING -> ADMITTING                   confirmations before the step
+ * any state -> ENDED                                  an abort
+ * </pre>
+ *
+ * <p>An ended call may linger in queues, whose consumers skip it.
+ */
+public final class Call {
+    /** The epoch of a client's request before its first step. */
+    public static final int NO_EPOCH = -1;
+
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+    static final long NOT_HELD = Long.MIN_VALUE;
+
+    enum State {
+        ADMITTING,
+        RUNNING,
+        WAITING,
+        ENDED;
+
+        boolean canPrecede(State next) {
+            return switch (this) {
+                case ADMITTING -> next != ADMITTING;
+                case RUNNING -> next == WAITING || next == ENDED;
+                case WAITING -> next == ADMITTING || next == ENDED;
+                case ENDED -> false;
+            };
+        }
+    }
+
+    final Origin origin;
+    final String path;
+    public final String key;
+    public final String handler;
+    public final byte[] input;
+    final boolean queryHandler;
+    /** Whether the request is a query. */
+    final boolean query;
+
+    /** Has no id before the first step of a client's request. */
+    public RequestInfo request;
+
+    public int epoch;
+    /** The newest epoch that the call has heard of, which the shard must reach before the next step. */
+    int requiredEpoch;
+    /** Nonzero for the root of a child request. */
+    public long childDueMillis;
+
+    private State state = State.WAITING;
+    /** The position in {@link CallRunner}'s list. */
+    int index;
+
+    @Nullable Execution execution;
+    /** The handler has returned, failed or been aborted. */
+    boolean executionEnded;
+
+    @Nullable ActiveStep step;
+
+    /** Present from the first step of a command handler in a resubmitted request. */
+    @Nullable RerunGuard guard;
+
+    int stepCount;
+    List<CallOutput> callOutputs = List.of();
+
+    /** Must be durable before the call replies. */
+    long writePosition;
+    /** Must be durable before the call counts as confirmed. */
+    long readPosition;
+    /** The last record that has changed a child request's marker, or 0. */
+    long markerPosition;
+
+    /** The recorded steps that wrote, sent or emitted, and the command callees that are not known to have done none. */
+    int outputSourceCount;
+
+    /** A step has been committed, so the call must not start again. */
+    boolean committed;
+
+    /** Why a callee of this call of a child request does not answer. */
+    @Nullable String waitReason;
+
+    int unconfirmedCalleeCount;
+
+    /** The records of the steps that led to this call are durable. */
+    boolean callerConfirmed = true;
+
+    Confirmations.@Nullable Wait confirmationWait;
+    /** The reply has been sent, and only its confirmation is outstanding. */
+    boolean replied;
+
+    int callBudget;
+    int callCount;
+    int nextCalleeIndex;
+    public boolean underRepair;
+    public boolean saturated;
+    public long pausedMillis;
+
+    long deadlineMillis = NO_DEADLINE;
+    long keepAliveMillis;
+    long heldSinceMillis = NOT_HELD;
+
+    public Call(
+            Origin origin,
+            RequestInfo request,
+            int epoch,
+            String path,
+            String key,
+            String handler,
+            byte[] input,
+            boolean queryHandler) {
+        this.origin = origin;
+        this.request = request;
+        this.epoch = epoch;
+        this.requiredEpoch = epoch;
+        this.path = path;
+        this.key = key;
+        this.handler = handler;
+        this.input = input;
+        this.queryHandler = queryHandler;
+        this.query = epoch == NO_EPOCH ? queryHandler : Ids.isQuery(request.id());
+    }
+
+    State getState() {
+        return state;
+    }
+
+    /** Throws {@link IllegalStateException} unless the class comment allows the transition to {@code next}. */
+    void enterState(State next) {
+        if (!state.canPrecede(next)) {
+            throw new IllegalStateException(
+                    "a call of handler " + handler + " cannot go from " + state + " to " + next);
+        }
+        state = next;
+    }
+
+    boolean isRoot() {
+        return path.isEmpty();
+    }
+
+    /** Returns false only if the subtree's steps so far, and all its running callees, write, send and emit nothing. */
+    boolean mayHaveOutputs() {
+        return outputSourceCount > 0;
+    }
+
+    boolean isInChildRequest() {
+        return request.parentId() != Ids.NONE;
+    }
+
+    /** Returns whether nothing would repeat the call's remaining work, so that it waits through any outage. */
+    boolean mustFinish() {
+        return committed && isInChildRequest();
+    }
+
+    boolean hasEnded() {
+        return state == State.ENDED;
+    }
+
+    int getDepth() {
+        int depth = isRoot() ? 0 : 1;
+        for (int offset = 0; offset < path.length(); offset++) {
+            depth += path.charAt(offset) == '.' ? 1 : 0;
+        }
+        return depth;
+    }
+}

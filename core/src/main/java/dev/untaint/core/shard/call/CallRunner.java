@@ -1,0 +1,371 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.stream.Counter;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.StepException;
+import dev.untaint.core.step.StepResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives calls from step to step, under the durability rules of docs/internals.md. One periodic scan enforces all
+ * deadlines, so a call has no timer. A crash forgets all calls; their callers time out or see the disconnect.
+ */
+public final class CallRunner {
+    /** Beyond this many, new calls fail. Ingress limits keep a shard far below it, unless a handler recurses widely. */
+    private static final int MAX_CALLS = 100_000;
+    /** A step that delays a fence or, by a reservation, other steps for this long is aborted. */
+    private static final long BLOCKING_STEP_TIMEOUT_MILLIS = 2_000;
+
+    private final CallComponents parts;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final StepRecorder recorder;
+    private final long timeoutMillis;
+    private final boolean trackingEnabled;
+    private final List<Call> calls = new ArrayList<>();
+
+    CallRunner(CallComponents parts) {
+        this.parts = parts;
+        session = parts.session;
+        context = parts.context;
+        recorder = new StepRecorder(parts);
+        timeoutMillis = context.options.timeoutMillis();
+        trackingEnabled = context.options.trackingEnabled();
+    }
+
+    public int getCallCount() {
+        return calls.size();
+    }
+
+    List<Call> getCalls() {
+        return calls;
+    }
+
+    public void startRoot(Call call) {
+        call.callBudget = context.options.limits().maxCallsPerRequest();
+        start(call);
+    }
+
+    void start(Call call) {
+        context.count(Counter.CALLS);
+        call.index = calls.size();
+        calls.add(call);
+        if (calls.size() > MAX_CALLS) {
+            abort(call, Outcome.UNAVAILABLE, context.info.getName() + " has " + MAX_CALLS + " calls in progress");
+        } else {
+            parts.admission.requestStep(call);
+        }
+    }
+
+    void runStep(ActiveStep step) {
+        Call call = step.call;
+        context.count(Counter.STEPS);
+        call.enterState(Call.State.RUNNING);
+        call.deadlineMillis = step.startMillis + timeoutMillis;
+        call.step = step;
+        call.stepCount++;
+        call.callOutputs = List.of();
+        if (call.execution == null) {
+            long seed = context.environment.random().nextLong();
+            call.execution = context.code.createExecution(
+                    new Invocation(call.request, call.path, call.key, call.handler, call.input, seed));
+        }
+        call.execution.resume(step.executor);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void onStepEnded(ActiveStep step, StepResult result) {
+        Call call = step.call;
+        if (call.step != step) {
+            return;
+        }
+        step.executor.close();
+        if (result instanceof StepResult.Return
+                || result instanceof StepResult.Fail
+                || result instanceof StepResult.Defer) {
+            call.executionEnded = true;
+        }
+        StepException failure = step.executor.getFailure();
+        if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
+            // The shard failed, not the handler. Nothing is recorded, so a child request is delivered again.
+            abort(call, failure.toOutput());
+            session.onStoreError(step.executor.getStoreError());
+        } else if (result instanceof StepResult.Defer(String reason)) {
+            abort(call, Outcome.UNAVAILABLE, reason);
+        } else if (call.query && call.epoch < parts.repair.getEpoch()) {
+            restartQuery(call, parts.repair.getEpoch());
+        } else {
+            CallOutput output = failure != null ? failure.toOutput() : getOutput(call, result);
+            call.enterState(Call.State.WAITING);
+            boolean failed = output != null && output.outcome() != Outcome.OK;
+            boolean hasOutputs = !failed && !call.queryHandler && step.hasOutputs();
+            if (!failed && !call.queryHandler && !(result instanceof StepResult.AwaitConfirmations)) {
+                parts.admission.writePredictor.recordStep(call, hasOutputs);
+            }
+            if (!hasOutputs || Confirmations.areOtherCallsConfirmed(call)) {
+                commitStep(step, hasOutputs, result, output);
+            } else {
+                KeyReservation reservation = parts.admission.reserveKey(step);
+                parts.confirmations.awaitOtherCalls(
+                        call, () -> reservation.runWhenUnlocked(() -> commitStep(step, hasOutputs, result, output)));
+            }
+        }
+    }
+
+    private void commitStep(ActiveStep step, boolean hasOutputs, StepResult result, @Nullable CallOutput output) {
+        step.call.outputSourceCount += hasOutputs || canBeResubmitted(step.call, output) ? 1 : 0;
+        step.call.committed = true;
+        recorder.commit(step, output == null ? null : output.outcome());
+        if (output != null) {
+            recordChildEnd(step.call, output.outcome());
+        }
+        parts.admission.releaseStep(step);
+        if (output != null) {
+            finish(step.call, output);
+        } else {
+            suspend(step.call, result);
+        }
+    }
+
+    /** Adds the outcome to the marker, so that a crash does not make a finished child request look interrupted. */
+    private void recordChildEnd(Call call, Outcome outcome) {
+        if (call.childDueMillis != 0 && call.stepCount > 1) {
+            call.markerPosition = session.stream.appendAttached(
+                    new StreamRecord.ChildFinished(call.request.id(), call.childDueMillis, outcome));
+        }
+    }
+
+    /** A request that is recorded as successful may write when it is resubmitted, even if it has only read. */
+    private boolean canBeResubmitted(Call call, @Nullable CallOutput output) {
+        if (call.query || !call.isRoot() || output == null || output.outcome() != Outcome.OK) {
+            return false;
+        }
+        HandlerInfo handler = context.code.findHandler(call.handler);
+        return handler != null && handler.resubmittable();
+    }
+
+    /** Returns null if the call goes on. */
+    private static @Nullable CallOutput getOutput(Call call, StepResult result) {
+        try {
+            return switch (result) {
+                case StepResult.Return(byte[] output) -> {
+                    Limits.check("output", output.length, "max_step_bytes", Limits.MAX_STEP_BYTES);
+                    yield new CallOutput(Outcome.OK, output);
+                }
+                case StepResult.Fail(Outcome outcome, String message) -> {
+                    // The other outcomes have a meaning in the protocol, so a handler cannot claim them.
+                    Outcome allowed = switch (outcome) {
+                        case INVALID_REQUEST -> outcome;
+                        case UNAVAILABLE, OUTCOME_UNKNOWN -> Outcome.ofInterruption(call.mayHaveOutputs());
+                        default -> Outcome.HANDLER_FAILED;
+                    };
+                    yield CallOutput.createFailure(allowed, message);
+                }
+                case StepResult.Sleep(long millis) -> {
+                    Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
+                    yield null;
+                }
+                case StepResult.Call _, StepResult.Await _, StepResult.AwaitConfirmations _, StepResult.Defer _ -> null;
+            };
+        } catch (StepException error) {
+            return error.toOutput();
+        }
+    }
+
+    private void suspend(Call call, StepResult result) {
+        call.deadlineMillis = Call.NO_DEADLINE;
+        if (result instanceof StepResult.Call(List<CallTarget> targets)) {
+            startCalls(call, targets);
+        } else if (result instanceof StepResult.Await await) {
+            parts.confirmations.awaitAll(
+                    call, () -> await.start().accept(() -> session.execute(() -> parts.admission.requestStep(call))));
+        } else if (result instanceof StepResult.Sleep(long millis)) {
+            call.pausedMillis += millis;
+            session.schedule(millis, () -> parts.admission.requestStep(call));
+        } else {
+            parts.confirmations.awaitOtherCalls(call, () -> parts.admission.requestStep(call));
+        }
+    }
+
+    private void startCalls(Call call, List<CallTarget> targets) {
+        if (call.isInChildRequest()) {
+            // A lost confirmation would fail the call, so a child request, for which no client waits, uses none.
+            parts.confirmations.awaitAll(call, () -> parts.outgoingCalls.dispatch(call, targets));
+        } else if (trackingEnabled && !call.query) {
+            parts.outgoingCalls.dispatch(call, targets);
+        } else {
+            // Without read records there is no commit to overlap with.
+            parts.confirmations.awaitWrites(call, () -> parts.outgoingCalls.dispatch(call, targets));
+        }
+    }
+
+    private void finish(Call call, CallOutput output) {
+        abortExecution(call);
+        call.deadlineMillis = Call.NO_DEADLINE;
+        // A caller's next read can overlap with a leaf's commit. Above a leaf, an early reply mostly adds a message.
+        boolean readOnlyLeaf = call.writePosition == 0 && call.callCount == 0;
+        if ((call.queryHandler || readOnlyLeaf)
+                && !call.isInChildRequest()
+                && call.origin instanceof IncomingCalls.Caller caller) {
+            parts.confirmations.awaitWrites(call, () -> replyEarly(call, caller, output));
+        } else {
+            parts.confirmations.awaitSubtree(call, () -> end(call, output));
+        }
+    }
+
+    private void replyEarly(Call call, IncomingCalls.Caller caller, CallOutput output) {
+        if (call.unconfirmedCalleeCount == 0 && session.stream.isDurable(call.readPosition)) {
+            end(call, output);
+        } else {
+            caller.reply(call, output, false);
+            call.replied = true;
+            parts.confirmations.awaitSubtree(call, () -> end(call, IncomingCalls.CONFIRMED));
+        }
+    }
+
+    /** Starts a query again at its root, in {@code epoch} or later. */
+    void restartQuery(Call call, int epoch) {
+        call.requiredEpoch = Math.max(call.requiredEpoch, epoch);
+        if (!call.isRoot()) {
+            abort(call, Outcome.REQUEST_UNDONE, "the query restarts");
+        } else if (!call.hasEnded()) {
+            context.count(Counter.QUERY_RESTARTS);
+            Call next =
+                    new Call(call.origin, call.request, Call.NO_EPOCH, "", call.key, call.handler, call.input, true);
+            next.requiredEpoch = call.requiredEpoch;
+            remove(call);
+            next.pausedMillis = call.pausedMillis;
+            next.writePosition = parts.queryBuffer.discardAttempt(call);
+            startRoot(next);
+        }
+    }
+
+    /** Passes a call that has not started to the shard that now owns its key. */
+    void redirect(Call call, int ownerId) {
+        remove(call);
+        call.origin.redirect(call, ownerId);
+    }
+
+    void abortUndone(Call call) {
+        if (!call.hasEnded()) {
+            context.count(Counter.CALLS_UNDONE);
+            abort(
+                    call,
+                    Outcome.REQUEST_UNDONE,
+                    "a repair has undone request " + Ids.formatRequestId(call.request.id()));
+        }
+    }
+
+    void abort(Call call, Outcome outcome, String message) {
+        abort(call, CallOutput.createFailure(outcome, message));
+    }
+
+    /** An abort reveals nothing that the call has read, so its response waits for nothing. */
+    private void abort(Call call, CallOutput output) {
+        if (!call.hasEnded()) {
+            boolean unknown = output.outcome() == Outcome.UNAVAILABLE && (call.mayHaveOutputs() || call.mustFinish());
+            end(call, unknown ? new CallOutput(Outcome.OUTCOME_UNKNOWN, output.body()) : output);
+        }
+    }
+
+    public void abortAll(String reason) {
+        while (!calls.isEmpty()) {
+            abort(calls.getLast(), Outcome.UNAVAILABLE, reason);
+        }
+    }
+
+    private void end(Call call, CallOutput output) {
+        remove(call);
+        if (output.outcome() == Outcome.UNAVAILABLE) {
+            parts.queryBuffer.discardAttempt(call);
+        }
+        call.origin.respond(call, output);
+    }
+
+    private void remove(Call call) {
+        call.enterState(Call.State.ENDED);
+        call.confirmationWait = null;
+        parts.holds.endHold(call);
+        Call last = calls.removeLast();
+        if (call.index < calls.size()) {
+            last.index = call.index;
+            calls.set(call.index, last);
+        }
+        ActiveStep step = call.step;
+        if (step != null) {
+            step.executor.close();
+            parts.admission.releaseStep(step);
+        }
+        abortExecution(call);
+        if (call.execution != null) {
+            call.execution.release();
+            call.execution = null;
+        }
+    }
+
+    private static void abortExecution(Call call) {
+        Execution execution = call.execution;
+        if (execution != null && !call.executionEnded) {
+            call.executionEnded = true;
+            execution.abort();
+        }
+    }
+
+    /** Restarts the timeouts of the calls that wait to start a step on one of {@code keys}. */
+    public void extendDeadlines(Set<String> keys, long nowMillis) {
+        for (Call call : calls) {
+            if (call.getState() == Call.State.ADMITTING && keys.contains(call.key)) {
+                call.deadlineMillis = Math.max(call.deadlineMillis, nowMillis + timeoutMillis);
+            }
+        }
+    }
+
+    /** Fails the calls whose deadlines have passed, and tells the callers of other long calls to keep waiting. */
+    public void checkDeadlines(long nowMillis) {
+        boolean fenced = parts.repair.isHoldingCommands();
+        for (Call call : List.copyOf(calls)) {
+            ActiveStep step = call.step;
+            if (call.hasEnded()) {
+                continue;
+            }
+            if ((nowMillis >= call.deadlineMillis && (step != null || !call.mustFinish()))
+                    || (step != null
+                            && nowMillis - step.startMillis >= BLOCKING_STEP_TIMEOUT_MILLIS
+                            && ((fenced && !call.query) || parts.admission.isDelayingCalls(step)))) {
+                context.count(Counter.CALLS_TIMED_OUT);
+                parts.holds.addTimeout(call);
+                abort(
+                        call,
+                        Outcome.UNAVAILABLE,
+                        "a call on " + context.info.getName() + " timed out " + describeWait(call));
+            } else if (call.keepAliveMillis == 0) {
+                call.keepAliveMillis = nowMillis + timeoutMillis / 4;
+            } else if (nowMillis >= call.keepAliveMillis) {
+                call.keepAliveMillis = nowMillis + timeoutMillis / 4;
+                call.origin.keepAlive();
+            }
+        }
+    }
+
+    private static String describeWait(Call call) {
+        return switch (call.getState()) {
+            case ADMITTING ->
+                call.heldSinceMillis == Call.NOT_HELD ? "before its next step" : "behind a repair's fence";
+            case RUNNING -> "in a step that did not end";
+            case WAITING, ENDED -> "waiting for the log";
+        };
+    }
+}

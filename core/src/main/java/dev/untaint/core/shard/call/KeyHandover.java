@@ -1,0 +1,110 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.KeyDrain;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source shard's part in a split. While a directive names a range of keys, it holds new calls and effect attempts
+ * on them, and reports once the running ones have ended. Afterwards it redirects the calls for keys that it has given
+ * up. Only a directive ends a drain, and a new session serves nothing before its first directive.
+ */
+public final class KeyHandover {
+    private static final long POLL_MILLIS = 2;
+
+    private final CallComponents parts;
+    private final SessionScope session;
+    private final ShardContext context;
+
+    /** The calls on draining keys that may run, by request id. */
+    private final Map<Long, List<Call>> running = new HashMap<>();
+
+    private @Nullable KeyDrain drain;
+    private StreamMessage.@Nullable KeysDrained report;
+    private boolean queriesFlushed;
+    private boolean polling;
+
+    KeyHandover(CallComponents parts) {
+        this.parts = parts;
+        session = parts.session;
+        context = parts.context;
+    }
+
+    public void onDirective(@Nullable KeyDrain next) {
+        if (!Objects.equals(drain, next)) {
+            drain = next;
+            report = null;
+            queriesFlushed = false;
+            running.clear();
+            parts.runner.getCalls().stream()
+                    .filter(call -> call.stepCount > 0 && isDraining(call.key))
+                    .forEach(this::addRunningCall);
+            parts.effects.releaseHeldEffects();
+            session.execute(parts.admission::retryParkedCalls);
+        }
+        if (!polling) {
+            pollDrain();
+        }
+    }
+
+    public boolean isDraining(String key) {
+        return drain != null && Topology.getSplitHash(key) >= drain.firstHash();
+    }
+
+    /** Returns whether a call must wait for the drain. A running call may wait for other calls of its request. */
+    boolean holdsCall(Call call) {
+        if (call.stepCount > 0 || !isDraining(call.key)) {
+            return false;
+        }
+        boolean awaited =
+                running.getOrDefault(call.request.id(), List.of()).stream().anyMatch(other -> !other.hasEnded());
+        if (awaited) {
+            addRunningCall(call);
+        }
+        return !awaited;
+    }
+
+    private void addRunningCall(Call call) {
+        List<Call> calls = running.computeIfAbsent(call.request.id(), _ -> new ArrayList<>());
+        if (!calls.contains(call)) {
+            calls.add(call);
+        }
+    }
+
+    private void pollDrain() {
+        polling = false;
+        if (drain == null) {
+            return;
+        }
+        if (report == null && isDrained()) {
+            report = new StreamMessage.KeysDrained(drain.sequence(), session.stream.getLastPosition());
+            session.stream.flush();
+        }
+        if (report != null) {
+            context.group.send(report);
+        } else {
+            polling = true;
+            session.schedule(POLL_MILLIS, this::pollDrain);
+        }
+    }
+
+    private boolean isDrained() {
+        running.values().removeIf(calls -> calls.stream().allMatch(Call::hasEnded));
+        if (!running.isEmpty() || parts.effects.isAttempting(this::isDraining)) {
+            return false;
+        }
+        if (!queriesFlushed) {
+            queriesFlushed = true;
+            parts.queryBuffer.flush();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,321 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.StepException;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a step's calls, each at most once, and resumes the caller when all have ended. */
+public final class OutgoingCalls {
+    private static final long MAX_JOIN_BYTES = 64 << 20;
+
+    /** The calls of one step. */
+    private static final class Join {
+        final Call caller;
+        final CallOutput[] outputs;
+        final long pausedMillisBefore;
+        /** The callees that expect a {@link CallMessage.CallerConfirm}, or null if there are none. */
+        @Nullable Set<Callee> waitingCallees;
+        /** The records of the steps that led to these calls are durable. */
+        boolean callerConfirmed;
+
+        long outputBytes;
+        int pendingCount;
+        /** Early replies. They count for the caller only once it resumes, since no sibling depends on them. */
+        int unconfirmedCount;
+
+        Join(Call caller, int callCount) {
+            this.caller = caller;
+            outputs = new CallOutput[callCount];
+            pausedMillisBefore = caller.pausedMillis;
+            pendingCount = callCount;
+        }
+
+        CallMessage.Invoke createInvoke(long callId, CallTarget target, String path, int callBudget) {
+            return new CallMessage.Invoke(
+                    callId,
+                    caller.request,
+                    caller.epoch,
+                    path,
+                    target.key(),
+                    target.handler(),
+                    target.queryHandler(),
+                    callerConfirmed,
+                    target.input(),
+                    callBudget);
+        }
+    }
+
+    /** One call. It stays pending until it has both a reply and a confirmation. */
+    private final class Callee extends PendingReplies.Entry {
+        final Join join;
+        final int index;
+
+        long callId;
+        /** Differs from {@code nodeId} after a redirect. */
+        int ownerNodeId;
+
+        boolean replied;
+        boolean confirmed;
+
+        Callee(int nodeId, Join join, int index, boolean command) {
+            super(nodeId, command);
+            this.join = join;
+            this.index = index;
+
+            ownerNodeId = nodeId;
+        }
+
+        @Override
+        protected void fail(String reason) {
+            if (replied) {
+                // The caller has used values whose read records may be lost, so it must never write or succeed.
+                parts.runner.abort(join.caller, Outcome.UNAVAILABLE, reason);
+            } else {
+                join.caller.outputSourceCount -= command && !mayHaveOutputs() ? 1 : 0;
+                complete(join, index, CallOutput.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
+            }
+        }
+    }
+
+    /** One call of a child request. */
+    private final class ChildCallee extends OutgoingLinks.LinkedCall {
+        final Join join;
+        final int index;
+        final String path;
+        final int callBudget;
+
+        ChildCallee(Join join, int index, CallTarget target, String path, int callBudget) {
+            super(join.caller, target);
+            this.join = join;
+            this.index = index;
+            this.path = path;
+            this.callBudget = callBudget;
+        }
+
+        @Override
+        CallMessage.Invoke createInvoke(long callId) {
+            return join.createInvoke(callId, target, path, callBudget);
+        }
+
+        @Override
+        public void onReply(CallMessage.Reply reply) {
+            if (reply.outcome() == Outcome.OUTCOME_UNKNOWN) {
+                // A handler that caught this failure would hide that the request is incomplete.
+                parts.runner.abort(caller, reply.outcome(), new CallOutput(reply.outcome(), reply.body()).getMessage());
+            } else {
+                acceptReply(join, index, !target.queryHandler(), reply);
+            }
+        }
+    }
+
+    private final CallComponents parts;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final ConfirmationBatch confirmations;
+
+    OutgoingCalls(CallComponents parts) {
+        this.parts = parts;
+        session = parts.session;
+        context = parts.context;
+        confirmations = new ConfirmationBatch(session, callIds -> new CallMessage.CallerConfirm(callIds, true));
+    }
+
+    /** Throws {@link StepException} if the target of a call or a request is invalid. Thread-safe. */
+    public static ShardInfo findOwner(ShardContext context, String service, String key, String handler, byte[] input) {
+        Limits limits = context.options.limits();
+        limits.checkName("key", key);
+        limits.checkName("handler name", handler);
+        limits.checkInput("input", input);
+        ShardInfo owner = context.topology.findOwner(service, key);
+        if (owner == null) {
+            limits.checkName("service name", service);
+            throw new StepException(Outcome.INVALID_REQUEST, "unknown service " + service);
+        }
+        return owner;
+    }
+
+    void dispatch(Call caller, List<CallTarget> targets) {
+        Join join = new Join(caller, targets.size());
+        join.callerConfirmed = parts.confirmations.isConfirmed(caller);
+        session.stream.requestDurable(caller.readPosition);
+        caller.callCount += targets.size();
+        if (targets.isEmpty()) {
+            resumeCaller(join);
+        }
+        for (int index = 0; index < targets.size(); index++) {
+            int calleeIndex = caller.nextCalleeIndex++;
+            try {
+                invoke(
+                        join,
+                        index,
+                        targets.get(index),
+                        caller.isRoot() ? Integer.toString(calleeIndex) : caller.path + "." + calleeIndex);
+            } catch (StepException error) {
+                complete(join, index, error.toOutput());
+            }
+        }
+    }
+
+    private void invoke(Join join, int index, CallTarget target, String path) {
+        Call caller = join.caller;
+        Limits limits = context.options.limits();
+        int callBudget = caller.callBudget - caller.callCount;
+        Limits.check(
+                "call count",
+                (long) limits.maxCallsPerRequest() - callBudget,
+                "max_calls_per_request",
+                limits.maxCallsPerRequest());
+        Limits.check("call depth", caller.getDepth() + 1L, "max_call_depth", limits.maxCallDepth());
+        if (caller.queryHandler && !target.queryHandler()) {
+            throw new StepException(
+                    Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
+        }
+        int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
+                .id();
+        caller.outputSourceCount += target.queryHandler() ? 0 : 1;
+        if (caller.isInChildRequest()) {
+            parts.outgoingLinks.start(new ChildCallee(join, index, target, path, callBudget));
+            return;
+        }
+        Callee callee = new Callee(nodeId, join, index, !target.queryHandler());
+        callee.callId = parts.pendingReplies.add(callee);
+        parts.pendingReplies.send(callee, join.createInvoke(callee.callId, target, path, callBudget));
+        if (!join.callerConfirmed && !target.queryHandler()) {
+            confirmWhenDurable(callee);
+        }
+    }
+
+    private void confirmWhenDurable(Callee callee) {
+        Join join = callee.join;
+        if (join.callerConfirmed) {
+            confirmations.add(callee.ownerNodeId, callee.callId);
+        } else if (join.waitingCallees == null) {
+            Set<Callee> callees = new LinkedHashSet<>();
+            callees.add(callee);
+            join.waitingCallees = callees;
+            parts.confirmations.runWhenConfirmed(join.caller, () -> {
+                join.callerConfirmed = true;
+                for (Callee waiting : callees) {
+                    if (!waiting.replied) {
+                        confirmations.add(waiting.ownerNodeId, waiting.callId);
+                    }
+                }
+            });
+        } else {
+            join.waitingCallees.add(callee);
+        }
+    }
+
+    public void onConfirmRequest(int senderNodeId, long callId) {
+        if (parts.pendingReplies.find(callId) instanceof Callee callee
+                && !callee.replied
+                && (callee.join.callerConfirmed || !callee.join.caller.hasEnded())) {
+            callee.ownerNodeId = senderNodeId;
+            confirmWhenDurable(callee);
+        } else {
+            session.send(senderNodeId, new CallMessage.CallerConfirm(new long[] {callId}, false));
+        }
+    }
+
+    public void onReply(int senderNodeId, CallMessage.Reply reply) {
+        if (!(parts.pendingReplies.find(reply.callId()) instanceof Callee callee)) {
+            parts.outgoingLinks.onReply(senderNodeId, reply);
+            return;
+        }
+        if (callee.replied) {
+            return;
+        }
+        callee.replied = true;
+        if (reply.confirmed() || callee.confirmed) {
+            parts.pendingReplies.remove(reply.callId());
+        } else {
+            callee.join.unconfirmedCount++;
+        }
+        acceptReply(callee.join, callee.index, callee.command, reply);
+    }
+
+    private void acceptReply(Join join, int index, boolean command, CallMessage.Reply reply) {
+        Call caller = join.caller;
+        caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
+        caller.callCount += reply.callCount();
+        caller.outputSourceCount -= command && !reply.mayHaveOutputs() ? 1 : 0;
+        caller.underRepair |= reply.underRepair();
+        caller.saturated |= reply.saturated();
+        caller.pausedMillis = Math.max(caller.pausedMillis, join.pausedMillisBefore + reply.pausedMillis());
+        if (reply.outcome() != Outcome.REQUEST_UNDONE) {
+            complete(join, index, new CallOutput(reply.outcome(), reply.body()));
+        } else if (caller.query) {
+            parts.runner.restartQuery(caller, reply.epoch());
+        } else {
+            parts.runner.abortUndone(caller);
+        }
+    }
+
+    public void onConfirm(CallMessage.Confirm confirm) {
+        for (long callId : confirm.callIds()) {
+            if (!(parts.pendingReplies.find(callId) instanceof Callee callee)) {
+                continue;
+            }
+            if (!confirm.durable()) {
+                parts.pendingReplies.remove(callId);
+                callee.fail(context.topology.getShard(callee.nodeId).getName() + " could not make its reads durable");
+            } else if (callee.replied) {
+                parts.pendingReplies.remove(callId);
+                if (callee.join.pendingCount > 0) {
+                    callee.join.unconfirmedCount--;
+                } else {
+                    parts.confirmations.onCalleeConfirmed(callee.join.caller);
+                }
+            } else {
+                callee.confirmed = true;
+            }
+        }
+    }
+
+    private void complete(Join join, int index, CallOutput output) {
+        join.outputBytes += output.body().length;
+        if (join.outputBytes <= MAX_JOIN_BYTES) {
+            join.outputs[index] = output;
+        } else if (join.pendingCount == 1) {
+            // All fail, so that the result does not depend on the order of the replies.
+            Arrays.fill(
+                    join.outputs,
+                    CallOutput.createFailure(
+                            Outcome.INVALID_REQUEST,
+                            "the outputs of parallel calls exceed the limit max_join_bytes: " + join.outputBytes + " > "
+                                    + MAX_JOIN_BYTES));
+        }
+        if (--join.pendingCount == 0) {
+            resumeCaller(join);
+        }
+    }
+
+    private void resumeCaller(Join join) {
+        Call caller = join.caller;
+        if (caller.callCount > caller.callBudget
+                && Arrays.stream(join.outputs).allMatch(output -> output.outcome() == Outcome.OK)) {
+            // Parallel branches each had the whole budget, so only their sum shows the excess.
+            Arrays.fill(
+                    join.outputs,
+                    CallOutput.createFailure(
+                            Outcome.INVALID_REQUEST,
+                            "call count exceeds the limit max_calls_per_request: "
+                                    + context.options.limits().maxCallsPerRequest()));
+        }
+        caller.confirmationWait = null;
+        caller.unconfirmedCalleeCount += join.unconfirmedCount;
+        caller.callOutputs = Arrays.asList(join.outputs);
+        parts.admission.requestStep(caller);
+    }
+}

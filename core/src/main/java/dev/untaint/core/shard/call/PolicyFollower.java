@@ -1,0 +1,119 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Policy;
+import dev.untaint.core.shard.outbox.EffectHolds;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the {@link Policy} of the group's directives. It is only in memory: after a crash the shard serves nothing
+ * until it has a directive again.
+ */
+public final class PolicyFollower {
+
+    public final Resubmitter resubmitter;
+    final WriteGuards writeGuards;
+
+    private final CallComponents parts;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final EffectHolds effectHolds;
+    private long worklistEffectCount;
+    private int verdictEpoch;
+    private boolean heldCountKnown;
+    private Policy policy = Policy.EMPTY;
+    private StreamMessage.@Nullable PolicyStatus reportedStatus;
+
+    PolicyFollower(CallComponents parts) {
+        this.parts = parts;
+        session = parts.session;
+        context = parts.context;
+        effectHolds = parts.effects.holds;
+        resubmitter = new Resubmitter(parts);
+        writeGuards = new WriteGuards(parts);
+    }
+
+    public Policy getPolicy() {
+        return policy;
+    }
+
+    /** Returns whether {@code call} is a client's command that has not started, and whose principal is contained. */
+    boolean refusesCall(Call call) {
+        return call.request.id() == Ids.NONE && !call.query && policy.findContainment(call.request.principal()) != null;
+    }
+
+    public void onPolicy(Policy next) {
+        if (next.version() > policy.version()) {
+            policy = next;
+            discardVerdicts();
+        }
+    }
+
+    private void discardVerdicts() {
+        verdictEpoch = parts.repair.getEpoch();
+        effectHolds.releaseAll();
+        parts.effects.startAttempts();
+        heldCountKnown = isCheckingEffects(context.getMonotonicMillis());
+    }
+
+    private boolean isCheckingEffects(long nowMillis) {
+        return session.isDispatching(nowMillis) && !parts.repair.isHoldingCommands();
+    }
+
+    /** Appends {@code record} together with its step, and returns its position. */
+    long appendWithheld(StreamRecord.Withheld record) {
+        long position = session.stream.appendAttached(record);
+        if (record.kind().needsSignOff()) {
+            session.stream.runWhenDurable(position, () -> worklistEffectCount++);
+        }
+        return position;
+    }
+
+    public void onMessage(StreamMessage.PolicyReply message) {
+        switch (message) {
+            case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
+            case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
+            case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
+        }
+    }
+
+    public void onTick(long nowMillis) {
+        writeGuards.onTick(nowMillis);
+
+        if (policy.version() > 0) {
+            if (verdictEpoch != parts.repair.getEpoch()) {
+                discardVerdicts(); // The repair may have excluded a request, or undone what tainted one.
+            }
+            if (isCheckingEffects(nowMillis)) {
+                heldCountKnown = true;
+                effectHolds.onTick(nowMillis);
+            }
+            resubmitter.onTick(nowMillis);
+            if (!createStatus().equals(reportedStatus)) {
+                parts.repair.scheduleStatus();
+            }
+        }
+    }
+
+    /** Returns the status for a message that is about to be sent. */
+    public StreamMessage.PolicyStatus reportStatus() {
+        reportedStatus = createStatus();
+        return reportedStatus;
+    }
+
+    private StreamMessage.PolicyStatus createStatus() {
+        return new StreamMessage.PolicyStatus(
+                policy.version(),
+                heldCountKnown && effectHolds.isCountComplete()
+                        ? new StreamMessage.HeldCounts(
+                                effectHolds.getHeldCount(),
+                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
+                        : null,
+                worklistEffectCount);
+    }
+}

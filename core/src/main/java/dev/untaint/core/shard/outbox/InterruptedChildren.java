@@ -1,0 +1,134 @@
+package dev.untaint.core.shard.outbox;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.message.InspectionMessage.ChildList;
+import dev.untaint.core.message.InspectionMessage.ListChildren;
+import dev.untaint.core.message.InspectionMessage.WaitingChild;
+import dev.untaint.core.record.ChildSummary;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.shard.stream.TableScan;
+import dev.untaint.core.store.Table;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Lists this shard's child requests that need attention. One that was interrupted stays in the store until an
+ * administrator dismisses it. Those that wait are in the {@link Outbox}.
+ */
+public final class InterruptedChildren {
+    private static final int MAX_LISTED_WAITING_CHILDREN = 1_000;
+
+    private final SessionScope session;
+    private final ShardContext context;
+    private final Outbox outbox;
+
+    /** The children whose dismissal is not yet durable. */
+    private final LongOpenHashSet dismissingIds = new LongOpenHashSet();
+
+    private long count;
+
+    InterruptedChildren(SessionScope session, ShardContext context, Outbox outbox) {
+        this.outbox = outbox;
+        this.session = session;
+        this.context = context;
+    }
+
+    public long getCount() {
+        return count;
+    }
+
+    public void restore(Runnable onDone) {
+        createScan().readAll(page -> count += selectOwnChildren(page).size(), onDone);
+    }
+
+    /** Follows the record that takes {@code child} out of the outbox. */
+    void add(RequestInfo child, Op.Send send) {
+        session.stream.appendAttached(new StreamRecord.SendInterrupted(ChildSummary.create(child, send)));
+        count++;
+    }
+
+    /** A shard that is not serving stays silent. */
+    public void onListChildren(int senderNodeId, ListChildren question) {
+        if (!session.isServing(context.getMonotonicMillis())) {
+            return;
+        }
+        session.stream.awaitDurable(
+                session.stream.getLastPosition(),
+                () -> createScan()
+                        .readPage(
+                                question.afterId(),
+                                page -> send(
+                                        senderNodeId,
+                                        new ChildList(
+                                                question.inspectionId(),
+                                                selectOwnChildren(page.entries),
+                                                page.isFull() ? page.lastId : Ids.NONE,
+                                                page.isFull() ? List.of() : listWaitingChildren()))));
+    }
+
+    public void onDismissChildren(int senderNodeId, InspectionMessage.DismissChildren order) {
+        if (!session.isServing(context.getMonotonicMillis())
+                || Arrays.stream(order.childIds()).anyMatch(dismissingIds::contains)) {
+            return;
+        }
+        LongOpenHashSet childIds = new LongOpenHashSet(order.childIds());
+        dismissingIds.addAll(childIds);
+        session.storeWriter.submit(
+                () -> childIds.longStream()
+                        .filter(id -> isOwnChild(id) && context.store.get(Table.INTERRUPTED.createKey(id)) != null)
+                        .toArray(),
+                session.guard(listedIds -> {
+                    count -= listedIds.length;
+                    session.stream.awaitDurable(
+                            session.stream.append(new StreamRecord.InterruptionsDismissed(listedIds)), () -> {
+                                dismissingIds.removeAll(childIds);
+                                send(
+                                        senderNodeId,
+                                        new InspectionMessage.ChildrenDismissed(
+                                                order.inspectionId(), listedIds.length));
+                            });
+                }));
+    }
+
+    private List<WaitingChild> listWaitingChildren() {
+        return outbox.streamWaitingEntries()
+                .limit(MAX_LISTED_WAITING_CHILDREN)
+                .map(this::describeWait)
+                .toList();
+    }
+
+    private WaitingChild describeWait(PendingSend entry) {
+        ChildSummary child = ChildSummary.create(entry.child, entry.send);
+        return entry.waiting == null
+                ? new WaitingChild(
+                        child,
+                        CallMessage.WaitCause.BLOCKED,
+                        context.topology.getShard(entry.receiverId).getName() + " does not answer")
+                : new WaitingChild(child, entry.waiting.cause(), entry.waiting.reason());
+    }
+
+    private TableScan<ChildSummary> createScan() {
+        return new TableScan<>(
+                session, context.store, Table.INTERRUPTED, (_, value) -> ChildSummary.CODEC.decode(value));
+    }
+
+    private List<ChildSummary> selectOwnChildren(List<ChildSummary> children) {
+        return children.stream().filter(child -> isOwnChild(child.id())).toList();
+    }
+
+    /** The store also has the entries of the shard from which this one was split. */
+    private boolean isOwnChild(long childId) {
+        return Ids.getShardId(childId) == context.info.id();
+    }
+
+    private void send(int nodeId, InspectionMessage message) {
+        context.environment.network().send(nodeId, message);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.untaint.core.shard.outbox;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.Policy;
+
+/** What the outboxes need to know of the shard's calls and repairs. */
+public interface OutboxHost {
+    /** Gets the verdict of the repairs up to {@code epoch}. */
+    interface LookupListener {
+        void onResult(boolean undone, int epoch);
+    }
+
+    /** Determines whether a repair after {@code epoch} has undone {@code request}. */
+    void lookUpRequest(RequestInfo request, int epoch, LookupListener listener);
+
+    /** Returns whether a repair holds commands, and therefore effects. */
+    boolean isHoldingCommands();
+
+    /** Returns whether the activated repair has yet to resolve the effect. */
+    boolean isMemberEffect(long effectId);
+
+    Policy getPolicy();
+
+    /** Returns whether a split holds the effects of {@code key}. */
+    boolean isKeyDraining(String key);
+
+    /** Returns a time before which no child request that is yet to enter the outbox has its id. */
+    long getIdFloorMillis();
+
+    /** Follows the record that takes a resubmitted request, or a descendant of one, out of the outbox. */
+    void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome);
+}

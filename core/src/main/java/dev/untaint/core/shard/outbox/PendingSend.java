@@ -1,0 +1,61 @@
+package dev.untaint.core.shard.outbox;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.store.StoredSend;
+import org.jspecify.annotations.Nullable;
+
+/** A child request of the {@link Outbox} that is in memory. */
+final class PendingSend extends DueQueue.Entry {
+    private static final int OVERHEAD_BYTES = 500;
+    private static final Codec<CallMessage.ChildWaiting> WAITING_CODEC = Codecs.get(CallMessage.ChildWaiting.class);
+
+    final RequestInfo child;
+    final Op.Send send;
+    int receiverId;
+    int epoch;
+    long redeliveryMillis;
+    boolean redelivered;
+    boolean completed;
+
+    /** The receiver's last answer. */
+    CallMessage.@Nullable ChildWaiting waiting;
+
+    PendingSend(StoredSend stored) {
+        super(
+                stored.send().childId(),
+                Ids.getTimeMillis(stored.send().childId()) + stored.send().delayMillis(),
+                OVERHEAD_BYTES
+                        + stored.send().input().length
+                        + stored.send().key().length()
+                        + stored.sender().principal().length());
+        child = stored.getChild();
+        send = stored.send();
+        epoch = stored.epoch();
+    }
+
+    /** The inverse of {@link #encodeState}. */
+    static PendingSend decode(StoredSend stored, byte[] state) {
+        PendingSend entry = new PendingSend(stored);
+        ByteReader reader = new ByteReader(state);
+        entry.epoch = (int) reader.readUnsigned();
+        entry.waiting = reader.hasRemaining() ? WAITING_CODEC.read(reader) : null;
+        return entry;
+    }
+
+    /** Returns what the {@link StoredSend} lacks. */
+    byte[] encodeState() {
+        ByteWriter writer = new ByteWriter(Long.BYTES);
+        writer.writeUnsigned(epoch);
+        if (waiting != null) {
+            WAITING_CODEC.write(writer, waiting);
+        }
+        return writer.toByteArray();
+    }
+}

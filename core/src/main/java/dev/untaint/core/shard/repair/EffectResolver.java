@@ -1,0 +1,169 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem.MemberEffect;
+import dev.untaint.core.shard.outbox.Effects;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives each effect of an activated repair's members its final status, and runs compensators. Every wait and retry is
+ * bounded. After a crash, the new feed holds the effects that have no status record, so a compensator may run again.
+ */
+final class EffectResolver {
+    private static final int MAX_COMPENSATOR_ATTEMPTS = 6;
+    private static final long MAX_RUNNING_PAYLOAD_BYTES = 8 << 20;
+
+    /** Appending this much costs about one unit of the {@link RepairPacer}. */
+    private static final int BYTES_PER_UNIT = 256;
+
+    /** An effect whose attempt or compensator is running. */
+    private static final class Resolution {
+        final MemberEffect effect;
+        long deadlineMillis;
+        EffectStatus statusAtDeadline = EffectStatus.UNKNOWN;
+        int failureCount;
+
+        Resolution(MemberEffect effect) {
+            this.effect = effect;
+        }
+    }
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final int epoch;
+    private final StagedEffects unstarted;
+    private final RepairPacer pacer;
+    private final Map<Long, Resolution> running = new LinkedHashMap<>();
+
+    /** The record of every execution that was known at staging is at or before this position. */
+    private final long startPosition;
+
+    private long runningPayloadBytes;
+    private boolean scheduled;
+
+    EffectResolver(RepairFollower repair, int epoch, StagedEffects effects, RepairPacer pacer) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+        this.epoch = epoch;
+        this.unstarted = effects;
+        this.pacer = pacer;
+        startPosition = session.stream.getLastPosition();
+    }
+
+    boolean isDone() {
+        return !unstarted.hasIrreversible()
+                && !unstarted.hasUndecided()
+                && running.isEmpty()
+                && unstarted.getProblem().isEmpty();
+    }
+
+    /** Returns whether {@code effectId}, which is in the outbox, awaits its status. */
+    boolean isUnresolved(long effectId) {
+        return unstarted.wasPending(effectId);
+    }
+
+    void onTick(long nowMillis) {
+        for (Resolution resolution : List.copyOf(running.values())) {
+            if (nowMillis >= resolution.deadlineMillis) {
+                resolve(resolution, resolution.statusAtDeadline);
+            }
+        }
+    }
+
+    /** Works until the pacer or the running compensators make it wait. */
+    void resume() {
+        if (!session.isDispatching(context.getMonotonicMillis())) {
+            return;
+        }
+        while (unstarted.hasUndecided()
+                && running.size() < Effects.MAX_CONCURRENT_ATTEMPTS
+                && runningPayloadBytes < MAX_RUNNING_PAYLOAD_BYTES
+                && pacer.hasCapacity()) {
+            Resolution resolution = new Resolution(unstarted.takeUndecided());
+            running.put(resolution.effect.effectId(), resolution);
+            runningPayloadBytes += resolution.effect.payload().length;
+            pacer.charge(2);
+            examine(resolution);
+        }
+        while (unstarted.hasIrreversible() && pacer.hasCapacity()) {
+            byte[] batch = unstarted.takeIrreversibleBatch();
+            session.stream.append(new StreamRecord.IrreversibleEffects(epoch, batch));
+            repair.addProgress();
+            pacer.charge(1 + batch.length / BYTES_PER_UNIT);
+        }
+    }
+
+    private void scheduleResume() {
+        if (!scheduled) {
+            scheduled = true;
+            session.schedule(0, () -> {
+                scheduled = false;
+                pacer.resumeWork();
+            });
+        }
+    }
+
+    private void examine(Resolution resolution) {
+        MemberEffect effect = resolution.effect;
+        if (!running.containsKey(effect.effectId())) {
+            return;
+        }
+        switch (repair.effects.getState(effect.effectId())) {
+            case NOT_ATTEMPTED -> resolve(resolution, EffectStatus.CANCELLED);
+            case ATTEMPTED -> resolve(resolution, EffectStatus.UNKNOWN);
+            case ATTEMPTING -> {
+                resolution.deadlineMillis = context.getMonotonicMillis() + context.options.timeoutMillis();
+                repair.effects.awaitAttempt(effect.effectId(), () -> examine(resolution));
+            }
+            case EXECUTED -> {
+                if (!context.code.hasEffectType(effect.type())) {
+                    running.remove(effect.effectId());
+                    unstarted.blockOnType(effect.type());
+                } else if (context.code.hasCompensator(effect.type())) {
+                    // If the execution's record were lost, a restart would report a compensated effect as unknown.
+                    resolution.deadlineMillis = Long.MAX_VALUE;
+                    long position = unstarted.wasPending(effect.effectId())
+                            ? repair.effects.getLastExecutionPosition()
+                            : startPosition;
+                    session.stream.awaitDurable(position, () -> runCompensator(resolution));
+                } else {
+                    resolve(resolution, EffectStatus.IRREVERSIBLE);
+                }
+            }
+        }
+    }
+
+    private void runCompensator(Resolution resolution) {
+        MemberEffect effect = resolution.effect;
+        resolution.deadlineMillis = context.getMonotonicMillis() + 3 * context.options.timeoutMillis();
+        resolution.statusAtDeadline = EffectStatus.COMPENSATION_FAILED;
+        context.code.compensateEffect(effect.effectId(), effect.type(), effect.payload(), session.guard(succeeded -> {
+            if (succeeded || ++resolution.failureCount >= MAX_COMPENSATOR_ATTEMPTS) {
+                resolve(resolution, succeeded ? EffectStatus.COMPENSATED : EffectStatus.COMPENSATION_FAILED);
+            } else if (running.containsKey(effect.effectId())) {
+                resolution.deadlineMillis = Long.MAX_VALUE;
+                session.schedule(Effects.getBackoffMillis(resolution.failureCount), () -> runCompensator(resolution));
+            }
+        }));
+    }
+
+    private void resolve(Resolution resolution, EffectStatus status) {
+        MemberEffect effect = resolution.effect;
+        if (running.remove(effect.effectId()) != null) {
+            runningPayloadBytes -= effect.payload().length;
+            long position = session.stream.append(effect.resolve(epoch, status));
+            if (status == EffectStatus.CANCELLED || status == EffectStatus.UNKNOWN) {
+                repair.effects.remove(effect.effectId(), position);
+            }
+            repair.addProgress();
+            scheduleResume();
+        }
+    }
+}

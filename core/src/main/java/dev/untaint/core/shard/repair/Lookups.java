@@ -1,0 +1,105 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.RecentMembers;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.shard.outbox.OutboxHost;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Determines whether commands of an older epoch were undone. The group's {@link RecentMembers} cover most commands that
+ * were in progress at the activation. For the others it asks the group, in batches, and resends until it has an answer.
+ */
+public final class Lookups {
+    private static final int MAX_BATCH_ITEMS = 1_024;
+    private static final int MAX_BATCHES_IN_FLIGHT = 4;
+    private static final long RESEND_MILLIS = 200;
+
+    private record Item(StreamMessage.LookupItem item, OutboxHost.LookupListener listener) {}
+
+    private record Batch(StreamMessage.Lookup message, List<Item> items) {}
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final ArrayDeque<Item> unsent = new ArrayDeque<>();
+    private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
+    private RecentMembers recent = new RecentMembers(0, Long.MAX_VALUE, new long[0]);
+    private long resendMillis;
+
+    Lookups(RepairFollower repair) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+    }
+
+    public void onRecentMembers(RecentMembers members) {
+        if (members.epoch() > recent.epoch()) {
+            recent = members;
+        }
+    }
+
+    /** Calls {@code listener} after the current task at the earliest. {@code epoch} is that of the command. */
+    public void add(RequestInfo request, int epoch, OutboxHost.LookupListener listener) {
+        int shardEpoch = repair.getEpoch();
+        if (recent.epoch() == shardEpoch
+                && epoch == shardEpoch - 1
+                && Ids.getTimeMillis(request.id()) >= recent.fromMillis()) {
+            boolean undone = Arrays.binarySearch(recent.memberIds(), request.id()) >= 0;
+            session.execute(() -> listener.onResult(undone, shardEpoch));
+            return;
+        }
+        unsent.add(new Item(new StreamMessage.LookupItem(request, epoch), listener));
+        if (unsent.size() == 1) {
+            session.schedule(0, this::sendBatches);
+        }
+    }
+
+    public void onResult(StreamMessage.LookupResult result) {
+        Batch batch = inFlight.remove(result.lookupId());
+        if (batch != null) {
+            LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
+            for (Item item : batch.items()) {
+                item.listener()
+                        .onResult(
+                                undoneIds.contains(item.item().request().id()),
+                                batch.message().epoch());
+            }
+            sendBatches();
+        }
+    }
+
+    public void onTick(long nowMillis) {
+        if (nowMillis >= resendMillis) {
+            resendMillis = nowMillis + RESEND_MILLIS;
+            inFlight.values().forEach(batch -> context.group.send(batch.message()));
+        }
+    }
+
+    private void sendBatches() {
+        while (!unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
+            List<Item> items = new ArrayList<>();
+            while (!unsent.isEmpty() && items.size() < MAX_BATCH_ITEMS) {
+                items.add(unsent.removeFirst());
+            }
+            StreamMessage.Lookup message = new StreamMessage.Lookup(
+                    context.createMessageId(),
+                    repair.getEpoch(),
+                    items.stream().map(Item::item).toList());
+            if (inFlight.isEmpty()) {
+                resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
+            }
+            inFlight.put(message.lookupId(), new Batch(message, items));
+            context.group.send(message);
+        }
+    }
+}

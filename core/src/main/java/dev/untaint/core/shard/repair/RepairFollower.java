@@ -1,0 +1,300 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.Commit;
+import dev.untaint.core.message.StreamMessage.Feed;
+import dev.untaint.core.message.StreamMessage.ShardDirective;
+import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.WorkShare;
+import dev.untaint.core.shard.key.KeyCache;
+import dev.untaint.core.shard.key.KeyState;
+import dev.untaint.core.shard.outbox.Effects;
+import dev.untaint.core.shard.outbox.Outbox;
+import dev.untaint.core.shard.stream.RecoveredState;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the group's directives: stages the feed, holds the fence, activates committed repairs in order, and reports.
+ *
+ * <p>Only a directive lifts a fence or activates an epoch; neither a timeout nor another shard's message does. After a
+ * crash the shard serves nothing until it has caught up with a directive.
+ *
+ * <p>Always {@code finishedEpoch <= loadedEpoch <= epoch <= finishedEpoch + 1}. The epoch is ahead of the loaded one
+ * only after a restart in mid-sweep, until the new feed is complete.
+ */
+public final class RepairFollower {
+    private static final Comparator<ShardDirective> DIRECTIVE_ORDER = Comparator.<ShardDirective>comparingInt(
+                    directive -> directive.layout().changes().size())
+            .thenComparing(ShardDirective::stamp);
+
+    static {
+        RepairWarmUp.prepareClasses();
+    }
+
+    public final Lookups lookups;
+
+    final SessionScope session;
+    final ShardContext context;
+    final RepairHost host;
+    final FeedStore feedStore;
+    final KeyCache cache;
+    final Outbox outbox;
+    final Effects effects;
+
+    /** A field, so that the JVM does not link it during the first fence. */
+    private final Runnable advanceTask = this::advance;
+
+    private @Nullable ShardDirective directive;
+    private @Nullable Stamp feedId;
+    private StagedFeed feed;
+    private @Nullable RepairWork work;
+    private @Nullable Stamp reachedFence;
+    private long fencePosition;
+
+    private int epoch;
+    private int loadedEpoch;
+    private int finishedEpoch;
+    private long changedFields;
+    private long progress;
+
+    private boolean caughtUp;
+    private boolean workStarted;
+    /** The feed may lack compensations that another shard has already made visible. */
+    private boolean feedRestarted;
+
+    private long statusSequence;
+    private boolean statusScheduled;
+
+    public RepairFollower(
+            SessionScope session,
+            ShardContext context,
+            RepairHost host,
+            FeedStore feedStore,
+            KeyCache cache,
+            Outbox outbox,
+            Effects effects) {
+        this.session = session;
+        this.context = context;
+        this.host = host;
+        this.feedStore = feedStore;
+        this.cache = cache;
+        this.outbox = outbox;
+        this.effects = effects;
+        lookups = new Lookups(this);
+        feedStore.closeAllFeeds(); // Those of the previous session.
+        feed = new StagedFeed(this);
+    }
+
+    public int getEpoch() {
+        return epoch;
+    }
+
+    public boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    public WorkShare getWorkShare() {
+        return directive == null ? WorkShare.IDLE : directive.workShare();
+    }
+
+    /** Effects are held together with commands. */
+    public boolean isHoldingCommands() {
+        return directive != null && (directive.fence() != null || directive.epoch() > loadedEpoch);
+    }
+
+    /** Returns whether calls wait for the work of the activated repair. */
+    boolean isWorkAwaited() {
+        return isHoldingCommands() || (work != null && work.compensations.hasAwaitedKeys());
+    }
+
+    public boolean isUnderRepair(String key, List<Op> reads) {
+        return feedRestarted || feed.isObserved(key, reads);
+    }
+
+    public boolean isMemberEffect(long effectId) {
+        return work != null && work.resolver.isUnresolved(effectId);
+    }
+
+    /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
+    public boolean compensate(KeyState key) {
+        return work == null || work.compensations.compensate(key);
+    }
+
+    /** Returns the fields that the current repair has changed so far. */
+    long addChangedFields(int count) {
+        addProgress();
+        changedFields += count;
+        return changedFields;
+    }
+
+    void addProgress() {
+        progress++;
+    }
+
+    public StreamSummary createSummary(long pendingSends, long pendingEffects) {
+        return new StreamSummary(
+                pendingSends, pendingEffects, epoch, finishedEpoch, changedFields, host.getLongestHoldMillis());
+    }
+
+    public void restore(RecoveredState state) {
+        epoch = state.epoch();
+        finishedEpoch = state.finishedEpoch();
+        loadedEpoch = finishedEpoch;
+        changedFields = state.changedFields();
+        advance();
+    }
+
+    public void onDirective(ShardDirective next) {
+        if (directive != null && DIRECTIVE_ORDER.compare(next, directive) <= 0) {
+            return;
+        }
+        host.onKeyDrain(next.layout().drain());
+        Feed nextFeed = next.feed();
+        Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
+        boolean feedChanged = !Objects.equals(feedId, nextFeedId);
+        feedRestarted |= directive == null || (feedChanged && feedId != null);
+        if (feedChanged) {
+            feedId = nextFeedId;
+            feed.close();
+            feed = new StagedFeed(this);
+        }
+        directive = next;
+        host.onPolicy(next.policy());
+        advance();
+    }
+
+    public void onChunk(StreamMessage.FeedChunk chunk) {
+        if (chunk.feedId().equals(feedId)) {
+            feed.addChunk(chunk.index(), chunk.items());
+        }
+        advance();
+    }
+
+    void onChunksStaged() {
+        advance();
+    }
+
+    public void onCommandStepEnded() {
+        if (isHoldingCommands() && !host.hasCommandSteps()) {
+            session.execute(advanceTask);
+        }
+    }
+
+    void onWorkFinished() {
+        work = null;
+        finishedEpoch = loadedEpoch;
+        advance();
+    }
+
+    public void onTick(long nowMillis) {
+        if (work != null && workStarted) {
+            work.onTick(nowMillis);
+        }
+        startWorkIfReleased();
+    }
+
+    /**
+     * The held calls go before the sweep, and the finish record must follow the last hold for it to be reported. Calls
+     * that a later epoch holds, or whose key has several slices, wait for this work, so it cannot wait for them.
+     */
+    void startWorkIfReleased() {
+        if (work != null && !workStarted && (isWorkAwaited() || !host.hasHoldBacklog())) {
+            workStarted = true;
+            work.start();
+        }
+    }
+
+    private void advance() {
+        ShardDirective current = directive;
+        if (current == null) {
+            return;
+        }
+        boolean wasHolding = reachedFence != null || !caughtUp || current.epoch() > loadedEpoch;
+        if (session.isRecovered()) {
+            loadNextEpoch(current);
+            caughtUp |= loadedEpoch >= current.epoch();
+        }
+        updateFence(current.fence());
+        feedRestarted &= isHoldingCommands();
+        if (wasHolding && !isHoldingCommands()) {
+            host.retryParkedCalls();
+            effects.startAttempts();
+        }
+        startWorkIfReleased();
+        scheduleStatus();
+    }
+
+    private void loadNextEpoch(ShardDirective current) {
+        int next = loadedEpoch + 1;
+        if (next > current.epoch() || work != null || host.hasCommandSteps()) {
+            return;
+        }
+        Feed announced = current.feed();
+        StagedFeed committed = new StagedFeed(this);
+        if (announced != null && announced.epoch() == next) {
+            if (announced.finalChunkCount() != feed.getChunkCount()) {
+                return;
+            }
+            committed = feed;
+            feed = new StagedFeed(this);
+            feedId = null;
+        }
+        Commit commit = current.commits().stream()
+                .filter(candidate -> candidate.epoch() == next)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("the directive lacks the commit of epoch " + next));
+        context.ids.skipPast(commit.selectorEndMillis());
+        if (next > epoch) {
+            epoch = next;
+            changedFields = 0;
+            host.onActivation();
+            session.stream.append(new StreamRecord.Activation(next, commit.repairId()));
+        }
+        loadedEpoch = next;
+        work = new RepairWork(this, next, committed);
+        workStarted = false;
+    }
+
+    private void updateFence(@Nullable Stamp fence) {
+        if (fence == null) {
+            reachedFence = null;
+        } else if (!fence.equals(reachedFence) && !host.hasCommandSteps()) {
+            reachedFence = fence;
+            fencePosition = session.stream.getLastPosition();
+            session.stream.flush();
+        }
+    }
+
+    public void scheduleStatus() {
+        if (!statusScheduled) {
+            statusScheduled = true;
+            session.schedule(0, this::sendStatus);
+        }
+    }
+
+    private void sendStatus() {
+        statusScheduled = false;
+        String problem = work == null ? "" : work.compensations.getProblem();
+        context.group.send(new StreamMessage.ShardStatus(
+                session.stream.getWriterEpoch(),
+                ++statusSequence,
+                reachedFence,
+                fencePosition,
+                feedId,
+                feed.getChunkCount(),
+                loadedEpoch,
+                progress + host.getRecoveredPageCount() + feed.getDiskWriteCount(),
+                problem.isEmpty() ? feed.getProblem() : problem,
+                problem.isEmpty() && feed.isProblemPermanent(),
+                host.reportPolicyStatus(),
+                host.getLoad(getWorkShare())));
+    }
+}

@@ -1,0 +1,43 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.WorkShare;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a repair needs of the shard's calls. */
+public interface RepairHost {
+    boolean hasCommandSteps();
+
+    /** Checks again the calls that wait for the repair. */
+    void retryParkedCalls();
+
+    /** Restarts the timeouts of the calls that wait for {@code keys}. */
+    void extendDeadlines(Set<String> keys, long nowMillis);
+
+    void discardQueryAttemptsBefore(int epoch);
+
+    void onActivation();
+
+    /** Returns the longest hold of the last activated repair. */
+    long getLongestHoldMillis();
+
+    /** Returns whether calls are held, or the released ones are presumably still running. */
+    boolean hasHoldBacklog();
+
+    /** Returns the commands that have timed out behind a fence since the last call. */
+    long[] takeTimedOutRequestIds();
+
+    void onKeyDrain(StreamMessage.@Nullable KeyDrain drain);
+
+    void onPolicy(Policy policy);
+
+    /** Returns the status for a message that is about to be sent. */
+    StreamMessage.PolicyStatus reportPolicyStatus();
+
+    LiveLoad getLoad(WorkShare share);
+
+    long getRecoveredPageCount();
+}

@@ -1,0 +1,83 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What remains of a repair after its activation: compensations, members' effects, and pending sends. */
+final class RepairWork {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairWork.class);
+
+    final Compensations compensations;
+    final EffectResolver resolver;
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final long startMillis;
+    private final int epoch;
+    private final StagedFeed feed;
+    private final Sweep sweep;
+    private final RepairPacer pacer;
+    private boolean sendsChecked;
+    private boolean finished;
+
+    RepairWork(RepairFollower repair, int epoch, StagedFeed feed) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+        this.startMillis = context.getMonotonicMillis();
+        this.epoch = epoch;
+        this.feed = feed;
+        pacer = new RepairPacer(repair, this::runWork);
+        compensations = new Compensations(repair, epoch, feed);
+        sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
+        resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
+    }
+
+    void start() {
+        repair.cache.addOverlay(feed.getCompensations().getEncoded());
+        // Scheduled, so that the calls that the fence held go first.
+        session.schedule(0, () -> {
+            repair.host.discardQueryAttemptsBefore(epoch);
+            sweep.start();
+            repair.outbox.dropUndoneEntries(epoch, () -> {
+                sendsChecked = true;
+                finishIfDone();
+            });
+            pacer.resumeWork();
+        });
+    }
+
+    void onTick(long nowMillis) {
+        sweep.onTick();
+        compensations.onTick(nowMillis);
+        resolver.onTick(nowMillis);
+        pacer.resumeWork();
+    }
+
+    private void runWork() {
+        if (!finished) {
+            resolver.resume();
+            sweep.resume();
+            finishIfDone();
+        }
+    }
+
+    private void finishIfDone() {
+        if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone()) {
+            finished = true;
+            feed.close();
+            LOG.info("Applied the repair of epoch {} in {} ms", epoch, context.getMonotonicMillis() - startMillis);
+            session.stream.append(new StreamRecord.RepairFinished(epoch, repair.host.takeTimedOutRequestIds()));
+            session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
+            repair.onWorkFinished();
+        }
+    }
+
+    private void removeOverlayWhenStored() {
+        session.storeWriter.submit(feed.getCompensations()::getEncoded, repair.cache::removeOverlay);
+    }
+}

@@ -1,0 +1,177 @@
+package dev.untaint.core.shard.stream;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.lineage.Branch;
+import dev.untaint.core.lineage.HistoryMark;
+import dev.untaint.core.lineage.Lineage;
+import dev.untaint.core.lineage.StreamReceipt;
+import dev.untaint.core.message.StreamMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the shard's {@link StreamReceipt}, in memory and beside its store, across sessions. With it the group detects
+ * that its log has lost acknowledged appends, and the shard that its store belongs to another history.
+ *
+ * <p>The receipt of a new branch is fsynced before the store gets a record. A crash may lose later receipts.
+ */
+public final class ReceiptKeeper {
+    private static final Codec<StreamReceipt> CODEC = Codecs.get(StreamReceipt.class);
+    private static final long SAVE_INTERVAL_MILLIS = 1_000;
+
+    /** A shard without an acknowledgement for this long has its group check the receipt, and repeats that. */
+    private static final long CHECK_INTERVAL_MILLIS = 750;
+
+    private final ShardContext context;
+    private final StoreWriter storeWriter;
+    /** Null until the stored receipt is read. Its position is replaced by {@link #position}. */
+    private @Nullable HistoryMark mark;
+
+    private long position;
+    private long sequence;
+    private long timeMillis;
+    private long savedSequence;
+    private long saveMillis = Long.MIN_VALUE;
+    private long checkMillis;
+    private long prefetchedCopyId;
+    private boolean settingAside;
+    private boolean saving;
+    private boolean checking;
+    /** The store is of another history, and has yet to be set aside. */
+    private boolean storeObsolete;
+
+    public ReceiptKeeper(ShardContext context, StoreWriter storeWriter) {
+        this.context = context;
+        this.storeWriter = storeWriter;
+    }
+
+    /** Reads the stored receipt unless that is done. Call it at the start, and when the store's tasks were dropped. */
+    public void loadReceipt(Runnable onLoaded) {
+        saving = false;
+        settingAside = false;
+        if (mark == null) {
+            storeWriter.submit(this::readReceipt, receipt -> {
+                setReceipt(receipt);
+                onLoaded.run();
+            });
+        }
+    }
+
+    public @Nullable StreamReceipt findReceipt() {
+        return mark == null ? null : new StreamReceipt(mark.withPosition(position), sequence, timeMillis);
+    }
+
+    /** Starts the receipt of the new branch. Returns false if the store is of another history, and is set aside. */
+    public boolean startBranch(StreamMessage.StreamOpened opened) {
+        Lineage lineage = opened.lineage();
+        // Without a receipt a store proves nothing, so it is trusted only if no earlier owner can have written one.
+        boolean isFirstOwner = lineage.getPreviousBranch().equals(Branch.INITIAL);
+        boolean isValid = mark != null
+                && ((mark.branch().equals(Branch.INITIAL) && !isFirstOwner)
+                        ? position == 0
+                        : lineage.contains(mark.withPosition(position), opened.endPosition()));
+        if (!isValid || storeObsolete) {
+            setStoreAside();
+        }
+        setReceipt(new StreamReceipt(lineage.createMark(opened.endPosition()), 0, opened.writerEpoch()));
+        recordContact();
+        saveReceipt(true);
+        return isValid;
+    }
+
+    /**
+     * Empties the store unless this process has filled it from the copy {@code copyId}. Returns false if the session
+     * has been fetching another copy, and must restart.
+     */
+    public boolean prepareForPrefetch(long copyId) {
+        boolean isOtherCopy = prefetchedCopyId != 0 && prefetchedCopyId != copyId;
+        prefetchedCopyId = copyId;
+        if (storeObsolete || !HistoryMark.EMPTY.equals(mark)) {
+            setStoreAside();
+            setReceipt(StreamReceipt.EMPTY);
+        } else if (isOtherCopy) {
+            storeWriter.wipe();
+        }
+        return !isOtherCopy;
+    }
+
+    public void onAck(StreamMessage.AppendAck ack, long durablePosition) {
+        position = durablePosition;
+        sequence = Math.max(sequence, ack.sequence());
+        timeMillis = Math.max(timeMillis, ack.clusterTimeMillis());
+        recordContact();
+    }
+
+    /** Call it while the stream is open. */
+    public void onTick(long nowMillis) {
+        if (nowMillis >= saveMillis && !saving) {
+            saveIfChanged();
+        }
+        StreamReceipt receipt = nowMillis >= checkMillis ? findReceipt() : null;
+        if (receipt != null) {
+            checkMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+            checking = true;
+            context.group.sendToAll(new StreamMessage.CheckReceipt(receipt));
+        }
+    }
+
+    /** Returns whether the shard has asked for a check since its last acknowledgement. */
+    public boolean isChecking() {
+        return checking;
+    }
+
+    public void saveIfChanged() {
+        if (sequence != savedSequence) {
+            saveReceipt(false);
+        }
+    }
+
+    private void setStoreAside() {
+        storeObsolete = true;
+        if (!settingAside) {
+            settingAside = true;
+            storeWriter.setAside(() -> {
+                storeObsolete = false;
+                settingAside = false;
+            });
+        }
+    }
+
+    private void recordContact() {
+        checking = false;
+        context.groupStopReason = "";
+        checkMillis = context.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
+    }
+
+    private void setReceipt(StreamReceipt receipt) {
+        mark = receipt.mark();
+        position = mark.position();
+        sequence = receipt.sequence();
+        savedSequence = sequence;
+        timeMillis = receipt.timeMillis();
+    }
+
+    /** Runs on a background thread. The store may have records that are newer than the saved receipt. */
+    private StreamReceipt readReceipt() {
+        byte[] bytes = context.store.readReceipt();
+        StreamReceipt saved = bytes == null ? StreamReceipt.EMPTY : CODEC.decode(bytes);
+        long lastPosition = Math.max(saved.mark().position(), context.store.getAppliedPosition());
+        return new StreamReceipt(saved.mark().withPosition(lastPosition), saved.sequence(), saved.timeMillis());
+    }
+
+    private void saveReceipt(boolean shouldSync) {
+        StreamReceipt receipt = findReceipt();
+        if (receipt == null) {
+            return;
+        }
+        saving = true;
+        savedSequence = sequence;
+        saveMillis = context.getMonotonicMillis() + SAVE_INTERVAL_MILLIS;
+        storeWriter.submit(
+                () -> {
+                    context.store.saveReceipt(CODEC.encode(receipt), shouldSync);
+                    return receipt;
+                },
+                _ -> saving = false);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.untaint.core.shard.stream;
+
+import dev.untaint.core.shard.outbox.DueQueueGroup;
+import dev.untaint.core.store.Store;
+import dev.untaint.core.store.StoreLayout;
+import dev.untaint.core.store.StoredSend;
+import dev.untaint.core.store.Table;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * The small tables of a store. The owners of the others read them with a {@link TableScan}.
+ *
+ * @param sends only the resubmitted requests
+ */
+public record RecoveredState(
+        int epoch, int finishedEpoch, long changedFields, Map<Long, StoredSend> sends, Map<Long, Long> watermarks) {
+
+    /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
+    static RecoveredState read(Store store) {
+        DueQueueGroup.deleteQueues(store);
+        Map<Long, Long> repair = readTable(store, Table.REPAIR, StoreLayout.NUMBER_CODEC::decode);
+        return new RecoveredState(
+                repair.getOrDefault(StoreLayout.REPAIR_EPOCH, 0L).intValue(),
+                repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
+                repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
+                readResubmittedSends(store),
+                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode));
+    }
+
+    private static Map<Long, StoredSend> readResubmittedSends(Store store) {
+        Map<Long, StoredSend> sends = new LinkedHashMap<>();
+        store.scan(Table.SEND.getPrefix(), (key, value) -> {
+            StoredSend stored = StoredSend.CODEC.decode(value);
+            if (stored.getChild().isResubmitted()) {
+                sends.put(Table.parseId(key), stored);
+            }
+            return true;
+        });
+        return sends;
+    }
+
+    private static <T> Map<Long, T> readTable(Store store, Table table, Function<byte[], T> decoder) {
+        Map<Long, T> entries = new LinkedHashMap<>();
+        store.scan(table.getPrefix(), (key, value) -> {
+            entries.put(Table.parseId(key), decoder.apply(value));
+            return true;
+        });
+        return entries;
+    }
+}

@@ -1,0 +1,173 @@
+package dev.untaint.core.shard.stream;
+
+import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.store.Mutation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the store up to the end of the stream, page by page, and then reads the shard's state from it. Each page is
+ * written with its position, so a crash repeats at most one page. A partial base state is wiped.
+ * The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
+ */
+public final class Recovery {
+    private static final long RESEND_MILLIS = 500;
+    private static final long PARTIAL_BASE_POSITION = -1;
+
+    /** The end position while the stream is a copy that still grows. */
+    private static final long UNKNOWN_END_POSITION = Long.MAX_VALUE;
+
+    private final SessionScope session;
+    private final ShardContext context;
+
+    private long endPosition;
+    private long position;
+    private long basePosition;
+
+    /** The transfer from whose first record the store has been built. */
+    private long baseTransferId;
+
+    private long pageCount;
+    private long resendMillis;
+    private StreamMessage.@Nullable Fetch fetch;
+
+    public Recovery(SessionScope session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    /** Follows the copy that will become the stream, so that little is left to fetch at {@link #start}. */
+    public void prefetch() {
+        if (endPosition != UNKNOWN_END_POSITION) {
+            start(UNKNOWN_END_POSITION);
+        }
+    }
+
+    public void start(long streamEndPosition) {
+        boolean prefetching = endPosition == UNKNOWN_END_POSITION;
+        endPosition = streamEndPosition;
+        if (prefetching) {
+            if (fetch != null && fetch.baseCursor() == null) {
+                fetch = null;
+                continueAfter(position);
+            }
+            return;
+        }
+        session.storeWriter.submit(context.store::getAppliedPosition, session.guard(applied -> {
+            if (applied == PARTIAL_BASE_POSITION) {
+                restartFromEmptyStore();
+            } else {
+                continueAfter(applied);
+            }
+        }));
+    }
+
+    public long getPageCount() {
+        return pageCount;
+    }
+
+    public void onTick(long nowMillis) {
+        if (fetch != null && nowMillis >= resendMillis) {
+            resendMillis = nowMillis + RESEND_MILLIS;
+            context.group.send(fetch);
+        }
+    }
+
+    public void onFetched(StreamMessage.Fetched fetched) {
+        StreamMessage.Fetch request = fetch;
+        if (request == null || request.fetchId() != fetched.fetchId()) {
+            return;
+        }
+        boolean firstBasePage = fetched.page() instanceof StreamPage.Base && request.baseCursor() == null;
+        if (firstBasePage || (position == 0 && request.baseCursor() == null)) {
+            baseTransferId = fetched.base().transferId();
+        } else if (position < fetched.base().position()
+                && baseTransferId != fetched.base().transferId()) {
+            fetch = null;
+            restartFromEmptyStore(); // The pages of a base state do not delete what the store has beyond them.
+            return;
+        }
+        if (fetched.page() instanceof StreamPage.Records page && page.lastPosition() <= position) {
+            return;
+        }
+        // A base page may restart the recovery, which sends the next fetch at once.
+        fetch = null;
+        pageCount++;
+        switch (fetched.page()) {
+            case StreamPage.Records page ->
+                session.storeWriter.submit(() -> writeRecords(page), session.guard(this::continueAfter));
+            case StreamPage.Base page -> addBasePage(page, request.baseCursor() == null);
+        }
+    }
+
+    private long writeRecords(StreamPage.Records page) {
+        StoreWriter.writeRecords(
+                context.store,
+                sink -> {
+                    for (int index = 0; index < page.positions().length; index++) {
+                        sink.accept(
+                                page.positions()[index],
+                                StreamRecord.CODEC.decode(page.records().get(index)));
+                    }
+                },
+                page.lastPosition());
+        return page.lastPosition();
+    }
+
+    private void addBasePage(StreamPage.Base page, boolean first) {
+        if (!first && page.basePosition() != basePosition) {
+            restartFromEmptyStore();
+            return;
+        }
+        if (first) {
+            session.storeWriter.wipe();
+            position = 0;
+            basePosition = page.basePosition();
+        }
+        session.storeWriter.submit(() -> writeBasePage(page), session.guard(applied -> {
+            if (applied == PARTIAL_BASE_POSITION) {
+                requestPage(page.nextCursor());
+            } else {
+                continueAfter(applied);
+            }
+        }));
+    }
+
+    private long writeBasePage(StreamPage.Base page) {
+        long applied = page.nextCursor() == null ? page.basePosition() : PARTIAL_BASE_POSITION;
+        List<Mutation> entries = IntStream.range(0, page.keys().size())
+                .mapToObj(index ->
+                        new Mutation(page.keys().get(index), page.values().get(index)))
+                .toList();
+        context.store.write(entries, applied);
+        return applied;
+    }
+
+    private void restartFromEmptyStore() {
+        session.storeWriter.wipe();
+        continueAfter(0);
+    }
+
+    private void continueAfter(long appliedPosition) {
+        position = appliedPosition;
+        if (position < endPosition) {
+            requestPage(null);
+        } else {
+            session.storeWriter.submit(this::readState, session.guard(session::onRecovered));
+        }
+    }
+
+    private RecoveredState readState() {
+        context.store.deleteDiscardedData();
+        return RecoveredState.read(context.store);
+    }
+
+    private void requestPage(byte @Nullable [] baseCursor) {
+        fetch = new StreamMessage.Fetch(context.createMessageId(), position, baseCursor);
+        resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
+        context.group.send(fetch);
+    }
+}

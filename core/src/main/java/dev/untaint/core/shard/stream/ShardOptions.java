@@ -1,0 +1,29 @@
+package dev.untaint.core.shard.stream;
+
+import dev.untaint.core.step.Limits;
+
+/**
+ * The settings of a shard.
+ *
+ * @param trackingEnabled false records only writes, so nothing can be undone; it exists to measure the cost of tracking
+ * @param cacheBytes the heap for cached fields; writes that the store lacks stay cached beyond it
+ * @param timeoutMillis a call fails after waiting this long for any one thing: admission, the log, its own step, or a
+ *     sign of life from a callee
+ * @param feedMemoryBytes the heap for what a repair stages; a larger feed goes to disk
+ */
+public record ShardOptions(
+        Limits limits, boolean trackingEnabled, long cacheBytes, long timeoutMillis, long feedMemoryBytes) {
+    private static final long DEFAULT_FEED_MEMORY_BYTES = 256 << 20;
+
+    public static final ShardOptions DEFAULTS = new ShardOptions(Limits.DEFAULTS, true, 64 << 20, 10_000);
+
+    /** Creates options with the default {@code feedMemoryBytes}. */
+    public ShardOptions(Limits limits, boolean trackingEnabled, long cacheBytes, long timeoutMillis) {
+        this(limits, trackingEnabled, cacheBytes, timeoutMillis, DEFAULT_FEED_MEMORY_BYTES);
+    }
+
+    /** Returns the heap for each of: pending sends, pending effects and markers. The rest stays in the store. */
+    public long getQueueBytes() {
+        return cacheBytes / 4;
+    }
+}

@@ -1,0 +1,16 @@
+package dev.untaint.core.step;
+
+/** A handler in progress. The shard calls every method on its owner thread. */
+public interface Execution {
+    /** Runs the next step. The host calls {@link StepContext#end} once, before this returns or later. */
+    void resume(StepContext step);
+
+    /**
+     * The call is over, although the handler has not returned or failed. It is never resumed again, and a step that is
+     * still running has no effect. A query that restarts gets a new execution.
+     */
+    void abort();
+
+    /** The call has ended in any way, and its output no longer waits for the log. */
+    default void release() {}
+}

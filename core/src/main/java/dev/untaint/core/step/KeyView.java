@@ -1,0 +1,18 @@
+package dev.untaint.core.step;
+
+import dev.untaint.core.record.Value;
+import java.util.NavigableMap;
+
+/** The fields of one key before a step. They do not change while the step runs. */
+public interface KeyView {
+    Value getValue(String field);
+
+    /** Returns the position of the field's last write or compensation, or 0 if the field is absent. */
+    long getVersion(String field);
+
+    /** Returns a new map of the present fields. Throws {@link StepException} if they exceed {@code limits}. */
+    NavigableMap<String, Value> getAll(Limits limits);
+
+    /** Returns the number of fields. If that exceeds {@code limit}, it may return a lower one that does too. */
+    int countFields(long limit);
+}

@@ -1,0 +1,44 @@
+package dev.untaint.core.step;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.core.resubmission.ServiceTraits;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A service's own code, as the shard sees it. The shard calls on its owner thread, and no method may block. */
+public interface ServiceCode extends Operations {
+    /** Returns null if the service has no handler {@code name}. */
+    @Nullable HandlerInfo findHandler(String name);
+
+    default ServiceTraits getTraits() {
+        return ServiceTraits.EMPTY;
+    }
+
+    /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
+    Execution createExecution(Invocation invocation);
+
+    /** Also called from background threads. */
+    default boolean hasRules() {
+        return false;
+    }
+
+    /** Returns the names of the rules that {@code key} breaks with {@code fields}. Background threads call it. */
+    default List<String> findBrokenRules(String key, SortedMap<String, Value> fields) {
+        return List.of();
+    }
+
+    /** Returns false for a type that only another version of the service has. */
+    default boolean hasEffectType(String type) {
+        return true;
+    }
+
+    /** Starts one attempt. {@code onCompletion} gets whether it succeeded, once, later, on the owner thread. */
+    void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
+
+    boolean hasCompensator(String type);
+
+    /** Like {@link #executeEffect}, for the compensator. */
+    void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
+}

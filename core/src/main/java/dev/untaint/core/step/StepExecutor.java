@@ -1,0 +1,367 @@
+package dev.untaint.core.step;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines what the ops of one step do. It only reads the key: the writes stay in its ops, which its owner commits.
+ *
+ * <p>The monitor is uncontended, except when the owner thread closes the step under a handler that has not ended it.
+ * From then on, that handler can touch neither the key nor the store.
+ *
+ * <p>A failure reaches the caller, so one that depends on stored state records a read of that state.
+ */
+public final class StepExecutor implements StepContext {
+    private static final int OP_OVERHEAD_BYTES = 16;
+    /** An append has room for this much input beside the largest step. More input counts against the step. */
+    private static final int UNCOUNTED_INPUT_BYTES = 6 << 20;
+
+    private static final Op.GetAll GET_ALL = new Op.GetAll();
+
+    private final KeyView key;
+    private final StepSink sink;
+    private final StepParameters parameters;
+    private final Limits limits;
+    private final List<Op> ops = new ArrayList<>(4);
+
+    private @Nullable Map<String, OwnWrite> ownWrites;
+    private @Nullable StepException failure;
+    private @Nullable RuntimeException storeError;
+    private int addedFieldCount;
+    private long recordBytes;
+    /** The byte strings that at_least has loaded. */
+    private long comparedBytes;
+    /** The UTF-8 length of the field name of the current op. */
+    private int fieldNameBytes;
+
+    private boolean closed;
+
+    /** {@code blind} if the value does not depend on the field's value before the step. */
+    private record OwnWrite(Value value, boolean blind) {}
+
+    public StepExecutor(KeyView key, StepSink sink, StepParameters parameters) {
+        this.key = key;
+        this.sink = sink;
+        this.parameters = parameters;
+        limits = parameters.limits();
+        recordBytes = Math.max(0, parameters.inputBytes() - UNCOUNTED_INPUT_BYTES);
+    }
+
+    /** Takes the step from its handler. The owner thread may then call the accessors. */
+    public synchronized void close() {
+        closed = true;
+    }
+
+    public synchronized List<Op> getOps() {
+        return ops;
+    }
+
+    /**
+     * Returns what a failed step observed of the state before it. An add counts as a get, and so does a read that
+     * followed an operation. What followed the step's own set or delete observed nothing.
+     */
+    public synchronized List<Op> getObservations() {
+        List<Op> observations = new ArrayList<>();
+        Set<String> replacedFields = new HashSet<>();
+        Set<String> addedFields = new HashSet<>();
+        Set<String> appliedFields = new HashSet<>();
+        for (Op op : ops) {
+            switch (op) {
+                case Op.Put put -> replacedFields.add(put.field());
+                case Op.Apply apply -> appliedFields.add(apply.field());
+                case Op.FieldOp read
+                when replacedFields.contains(read.field()) || addedFields.contains(read.field()) -> {}
+                case Op.Add add -> {
+                    addedFields.add(add.field());
+                    observations.add(new Op.Get(add.field(), key.getVersion(add.field())));
+                }
+                case Op.AtLeast read
+                when appliedFields.contains(read.field()) ->
+                    observations.add(new Op.Get(read.field(), key.getVersion(read.field())));
+                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> observations.add(op);
+                case Op.Send _, Op.Emit _ -> {}
+            }
+        }
+        return observations;
+    }
+
+    /** Returns whether the step writes, sends or emits. */
+    public synchronized boolean hasOutputs() {
+        for (Op op : ops) {
+            if (op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public synchronized @Nullable StepException getFailure() {
+        return failure;
+    }
+
+    public synchronized @Nullable RuntimeException getStoreError() {
+        return storeError;
+    }
+
+    @Override
+    public List<CallOutput> getCallOutputs() {
+        return parameters.callOutputs();
+    }
+
+    @Override
+    public synchronized boolean needsConfirmations() {
+        return parameters.unconfirmed() && ops.isEmpty();
+    }
+
+    @Override
+    public long getTimeMillis() {
+        return parameters.timeMillis();
+    }
+
+    @Override
+    public Value get(String field) {
+        return runOp(() -> {
+            Value value = readValue(field);
+            if (!isBlind(field)) {
+                addOp(createGet(field), fieldNameBytes);
+            }
+            return value;
+        });
+    }
+
+    @Override
+    public NavigableMap<String, Value> getAll() {
+        return runOp(() -> {
+            addOp(GET_ALL, 0);
+            NavigableMap<String, Value> values = key.getAll(limits);
+            if (ownWrites != null) {
+                ownWrites.forEach((field, write) ->
+                        values.compute(field, (_, _) -> write.value() instanceof Value.Absent ? null : write.value()));
+            }
+            return values;
+        });
+    }
+
+    @Override
+    public boolean atLeast(String field, long threshold) {
+        return runOp(() -> {
+            Value value = readValue(field);
+            boolean result = value.isAtLeast(threshold);
+            if (!isBlind(field)) {
+                addOp(new Op.AtLeast(field, threshold, result), fieldNameBytes);
+                countComparedValue(value);
+            }
+            return result;
+        });
+    }
+
+    @Override
+    public void put(String field, Value value) {
+        runCommandOp(() -> addWrite(new Op.Put(field, readValue(field), value), 0));
+    }
+
+    @Override
+    public void add(String field, long delta) {
+        runCommandOp(() -> {
+            Value before = readValue(field);
+            if (before.add(delta) == null) {
+                observeField(field);
+                String reason = before instanceof Value.Int ? "the sum overflows" : "it is not an integer";
+                throw new StepException(
+                        Outcome.HANDLER_FAILED, "cannot add " + delta + " to field " + field + ": " + reason);
+            }
+            return addWrite(new Op.Add(field, before, delta), 0);
+        });
+    }
+
+    @Override
+    public void apply(String field, String operation, Value argument) {
+        runCommandOp(() -> {
+            limits.checkValue(argument);
+            Value before = readValue(field);
+            Op.Apply op = new Op.Apply(
+                    field, before, operation, argument, applyOperation(field, operation, before, argument));
+            return addWrite(op, operation.length() + Limits.getValueBytes(argument));
+        });
+    }
+
+    @Override
+    public long send(String service, String childKey, String handler, byte[] input, long delayMillis) {
+        return runCommandOp(() -> {
+                    sink.checkSend(service, childKey, handler, input);
+                    Op.Send op = new Op.Send(createId(delayMillis), service, childKey, handler, input, delayMillis);
+                    return addOp(op, (long) service.length() + childKey.length() + handler.length() + input.length);
+                })
+                .childId();
+    }
+
+    @Override
+    public long emit(String type, byte[] payload, long delayMillis) {
+        return runCommandOp(() -> {
+                    limits.checkInput("payload", payload);
+                    Op.Emit op = new Op.Emit(createId(delayMillis), type, payload, delayMillis);
+                    long bytes = (long) type.length() + payload.length;
+                    return sink.allowsEmit(op) ? addOp(op, bytes) : countOp(op, bytes);
+                })
+                .effectId();
+    }
+
+    @Override
+    public void end(StepResult result) {
+        sink.onStepEnded(result);
+    }
+
+    private <T> T runCommandOp(Supplier<T> op) {
+        if (parameters.mode() == StepParameters.Mode.COMMAND) {
+            return runOp(op);
+        }
+        return runOp(() -> {
+            throw new StepException(Outcome.INVALID_REQUEST, "a query cannot write, send or emit");
+        });
+    }
+
+    private synchronized <T> T runOp(Supplier<T> op) {
+        if (closed) {
+            throw new StepException(Outcome.UNAVAILABLE, "the step has ended");
+        }
+        if (failure == null) {
+            try {
+                return op.get();
+            } catch (StepException error) {
+                failure = error;
+            } catch (RuntimeException error) {
+                storeError = error;
+                failure = new StepException(Outcome.UNAVAILABLE, "the store cannot be read: " + error.getMessage());
+            }
+        }
+        throw failure;
+    }
+
+    private Value applyOperation(String field, String operation, Value before, Value argument) {
+        if (!parameters.operations().hasOperation(operation)) {
+            throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " is not registered");
+        }
+        try {
+            return parameters.operations().applyOperation(operation, before, argument);
+        } catch (RuntimeException | Error error) {
+            observeField(field);
+            throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " failed: " + error);
+        }
+    }
+
+    private long createId(long delayMillis) {
+        Limits.check("delay", delayMillis, "max_delay_millis", Limits.MAX_DELAY_MILLIS);
+        long id = sink.createId();
+        if (id == Ids.NONE) {
+            throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
+        }
+        return id;
+    }
+
+    private Op.Get createGet(String field) {
+        return new Op.Get(field, parameters.mode() == StepParameters.Mode.QUERY ? 0 : key.getVersion(field));
+    }
+
+    private Value readValue(String field) {
+        fieldNameBytes = limits.checkName("field name", field);
+        OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
+        return write == null ? key.getValue(field) : write.value();
+    }
+
+    private boolean isBlind(String field) {
+        OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
+        return write != null && write.blind();
+    }
+
+    private Op addWrite(Op.Write write, long extraBytes) {
+        sink.checkWrite(write);
+        Value after = write.after();
+        // A repair can leave a value or a key beyond its limit. Only growth fails, so that a service can shrink them.
+        if (after instanceof Value.Bytes(byte[] bytes)
+                && bytes.length > limits.maxValueBytes()
+                && !(write instanceof Op.Apply
+                        && write.before() instanceof Value.Bytes(byte[] before)
+                        && bytes.length <= before.length)) {
+            if (write instanceof Op.Apply) {
+                observeField(write.field());
+            }
+            limits.checkValue(after);
+        }
+        int change = (write.before() instanceof Value.Absent ? 1 : 0) - (after instanceof Value.Absent ? 1 : 0);
+        addedFieldCount += change;
+        if (change > 0 && addedFieldCount > 0) {
+            checkFieldCount();
+        }
+        if (ownWrites == null) {
+            ownWrites = new HashMap<>();
+        }
+        ownWrites.put(write.field(), new OwnWrite(after, write instanceof Op.Put || isBlind(write.field())));
+        return addOp(
+                write,
+                extraBytes + fieldNameBytes + Limits.getValueBytes(write.before()) + Limits.getValueBytes(after));
+    }
+
+    private void checkFieldCount() {
+        long fieldCount = (long) key.countFields(limits.maxFieldsPerKey()) + addedFieldCount;
+        if (fieldCount > limits.maxFieldsPerKey()) {
+            ops.add(GET_ALL);
+            Limits.check("field count", fieldCount, "max_fields_per_key", limits.maxFieldsPerKey());
+        }
+    }
+
+    private void countComparedValue(Value value) {
+        comparedBytes += value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0;
+        if (comparedBytes > limits.maxScanBytes()) {
+            observeStoredValues(ops.stream().filter(Op.AtLeast.class::isInstance));
+            Limits.check("at_least", comparedBytes, "max_scan_bytes", limits.maxScanBytes());
+        }
+    }
+
+    /** Records that the imminent failure depends on the present value of {@code field}. */
+    private void observeField(String field) {
+        if (!isBlind(field)) {
+            ops.add(createGet(field));
+        }
+    }
+
+    /** Records that the imminent failure depends on what the fields of {@code causes} held before the step. */
+    private void observeStoredValues(Stream<Op> causes) {
+        ops.addAll(
+                0,
+                causes.map(op -> ((Op.FieldOp) op).field())
+                        .distinct()
+                        .map(this::createGet)
+                        .toList());
+    }
+
+    private <T extends Op> T addOp(T op, long bytes) {
+        ops.add(countOp(op, bytes));
+        return op;
+    }
+
+    /** An op that is withheld takes room in the log, too. */
+    private <T extends Op> T countOp(T op, long bytes) {
+        recordBytes += OP_OVERHEAD_BYTES + bytes;
+        if (recordBytes > limits.maxStepBytes()) {
+            failOnRecordSize(op);
+        }
+        return op;
+    }
+
+    private void failOnRecordSize(Op lastOp) {
+        observeStoredValues(Stream.concat(ops.stream(), Stream.of(lastOp)).filter(Op.Write.class::isInstance));
+        Limits.check("step record", recordBytes, "max_step_bytes", limits.maxStepBytes());
+    }
+}

@@ -1,0 +1,31 @@
+package dev.untaint.core.step;
+
+import dev.untaint.core.record.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** How a step ends. */
+public sealed interface StepResult {
+    /** The call ends with {@code output}. */
+    record Return(byte[] output) implements StepResult {}
+
+    /** The call fails. The step's writes, sends and emits are discarded. */
+    record Fail(Outcome outcome, String message) implements StepResult {}
+
+    /** This version of the service cannot start the call of a child request, so it is tried again later. */
+    record Defer(String reason) implements StepResult {}
+
+    /** The calls run in parallel, and the next step starts when all have ended. */
+    record Call(List<CallTarget> targets) implements StepResult {}
+
+    record Sleep(long millis) implements StepResult {}
+
+    /**
+     * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step
+     * starts when the host runs its argument there, which it must do in a bounded time.
+     */
+    record Await(Consumer<Runnable> start) implements StepResult {}
+
+    /** See {@link StepContext#needsConfirmations}. */
+    record AwaitConfirmations() implements StepResult {}
+}
