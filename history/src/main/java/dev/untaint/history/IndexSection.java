@@ -81,25 +81,6 @@ final class IndexSection {
         }
     }
 
-    /**
-     * Loads what lookups of the first {@code count} {@code keys} will read, and overwrites the array. A lookup is a
-     * chain of four dependent loads, so each loop does one of them for all keys.
-     */
-    void prefetchKeys(long[] keys, int count, Lookup lookup) {
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            long position = getFilterPosition(keys[index]);
-            sum += file.touchBytes(position, position);
-        }
-        int foundCount = 0;
-        for (int index = 0; index < count; index++) {
-            keys[foundCount] = keys[index];
-            foundCount += mayContain(keys[index]) ? 1 : 0;
-        }
-        lookup.touchedSum += sum;
-        prefetchBlocks(keys, 0, foundCount, lookup);
-    }
-
     /** Finds the first block of each of some keys, stores it in {@code lookup.blocks} and loads both of its ends. */
     private void prefetchBlocks(long[] keys, int start, int count, Lookup lookup) {
         int[] blocks = lookup.blocks;

@@ -1,7 +1,7 @@
 package dev.untaint.history;
 
 import dev.untaint.core.history.Index;
-import it.unimi.dsi.fastutil.HashCommon;
+import dev.untaint.core.history.Terms;
 
 /**
  * The stored indexes: those of {@link Index}, with the same ordinals, and the store's own. Each maps a key to postings.
@@ -24,7 +24,7 @@ enum IndexType {
     /** Has one key: the query batches. */
     QUERY_BATCH(false);
 
-    static final int HASH_BITS = 40;
+    static final int HASH_BITS = Terms.HASH_BITS;
     static final int BOUNDARY_BYTES = 16 << 10;
     static final int STREAM_RANGE_MASK = 1023;
     static final long ONLY_TERM = 0;
@@ -56,6 +56,9 @@ enum IndexType {
     }
 
     long getKey(long term) {
-        return hashed ? HashCommon.murmurHash3(term) >>> (Long.SIZE - HASH_BITS) : term;
+        if (this == FIELD) {
+            return term & ((1L << HASH_BITS) - 1);
+        }
+        return hashed ? Terms.shortenTerm(term) : term;
     }
 }

@@ -24,7 +24,6 @@ final class SegmentReader implements HistoryReader {
     private final Catalog catalog;
     private final Lookup lookup = new Lookup();
     private final @Nullable FrameSource[] prefetchSources = new FrameSource[PREFETCH_COUNT];
-    private final long[] prefetchKeys = new long[PREFETCH_COUNT];
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
@@ -97,27 +96,6 @@ final class SegmentReader implements HistoryReader {
         try {
             for (int start = fromIndex; start < toIndex; start += PREFETCH_COUNT) {
                 touchFrames(version, offsets.elements(), start, Math.min(PREFETCH_COUNT, toIndex - start));
-            }
-        } catch (IllegalStateException error) {
-            catalog.requireNewVersion(version, error);
-        }
-    }
-
-    @Override
-    public void prefetchTerms(Index index, LongArrayList terms, LongArrayList fromOffsets) {
-        IndexType type = IndexType.get(index.ordinal());
-        Version version = catalog.getVersion();
-        try {
-            for (IndexRun run : version.getIndexRuns().reversed()) {
-                int count = 0;
-                for (int element = 0; element < Math.min(terms.size(), PREFETCH_COUNT); element++) {
-                    prefetchKeys[count] = type.getKey(terms.getLong(element));
-                    count += fromOffsets.getLong(element) < run.getEndOffset() ? 1 : 0;
-                }
-                if (count == 0) {
-                    return;
-                }
-                run.getSection(type).prefetchKeys(prefetchKeys, count, lookup);
             }
         } catch (IllegalStateException error) {
             catalog.requireNewVersion(version, error);

@@ -289,7 +289,7 @@ final class HistoryPair implements AutoCloseable {
         LongArrayList found = new LongArrayList();
         LongArrayList expected = new LongArrayList();
         HistoryReader reader = actual.createReader();
-        reader.prefetchTerms(index, LongArrayList.of(term, ~term, term + 1), LongArrayList.of(from, 0, to));
+        reader.prefetchTimelines(LongArrayList.of(term, ~term, term + 1), LongArrayList.of(from, 0, to), from % 2 == 0);
         reader.findOffsets(index, term, true, from, to, maxCount, found);
         model.createReader().findOffsets(index, term, true, modelFrom, modelTo, maxCount, expected);
         assertThat(found.toLongArray())

@@ -41,8 +41,24 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
-    public void prefetchTerms(Index index, LongArrayList terms, LongArrayList fromOffsets) {
-        delegate.prefetchTerms(index, terms, fromOffsets);
+    public void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {
+        delegate.prefetchTimelines(terms, fromOffsets, summarizes);
+    }
+
+    @Override
+    public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+        return delegate.findWrites(requestIds, fromOffset, toOffset);
+    }
+
+    @Override
+    public void summarizeField(
+            long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
+        delegate.summarizeField(term, fromOffset, toOffset, maxCount, offsets, consumer);
+    }
+
+    @Override
+    public @Nullable RecordView readEvent(long term, long offset) {
+        return delegate.readEvent(term, offset);
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up and reads records of a {@link History} without allocation. One thread uses it at a time. */
 public interface HistoryReader {
-    /** This many records stay in a core's own cache until they are read. */
+    /** The number of records that are read from the disk at once. */
     int PREFETCH_COUNT = 64;
 
     /**
@@ -48,16 +48,47 @@ public interface HistoryReader {
     }
 
     /**
-     * Announces reads of the elements of {@code offsets} from {@code fromIndex} to {@code toIndex}, so that their cache
-     * misses overlap. It changes no result. The range should have at most {@link #PREFETCH_COUNT} elements.
+     * Announces reads of the elements of {@code offsets} from {@code fromIndex} to {@code toIndex}, so that their disk
+     * reads overlap. It changes no result. The range should have at most {@link #PREFETCH_COUNT} elements.
      */
     default void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {}
 
     /**
-     * Announces lookups of up to {@link #PREFETCH_COUNT} {@code terms}, each from its element of {@code fromOffsets},
-     * so that their cache misses overlap. It changes no result.
+     * Announces reads of the timelines of {@code terms}, each from its element of {@code fromOffsets}, so that their
+     * disk reads overlap. It changes no result.
+     *
+     * @param summarizes whether they will be read with {@link #summarizeField}
      */
-    default void prefetchTerms(Index index, LongArrayList terms, LongArrayList fromOffsets) {}
+    default void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {}
+
+    /**
+     * Returns the steps in which some requests start, write, send or emit. A sealed history has them in its write
+     * column. A reader has one cursor at a time.
+     *
+     * @param requestIds in strictly increasing order
+     */
+    default WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+        return new IndexedWriteCursor(this, requestIds, fromOffset, toOffset);
+    }
+
+    /**
+     * Like {@link #findOffsets} in {@link Index#FIELD}, but omits the events of each summary that {@code consumer}
+     * accepts. If it finds {@code maxCount} offsets, it offers no summary of events after the last of them.
+     */
+    default void summarizeField(
+            long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
+        findOffsets(Index.FIELD, term, false, fromOffset, toOffset, maxCount, offsets);
+    }
+
+    /**
+     * Like {@link #read}, but if the timeline of {@code term} has the record, the result may be only its event: see
+     * {@link RecordView#wrapEvent}. Reading one timeline in offset order is fastest.
+     *
+     * @param term from {@link Terms#ofField} or {@link Terms#ofKeyScans}
+     */
+    default @Nullable RecordView readEvent(long term, long offset) {
+        return read(offset);
+    }
 
     /** Prefetches for a loop over all of {@code offsets}, before it reads the one at {@code index}. */
     default void prefetchFrom(LongArrayList offsets, int index) {

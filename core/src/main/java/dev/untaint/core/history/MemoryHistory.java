@@ -115,7 +115,7 @@ public final class MemoryHistory implements HistoryWriter {
 
     @Override
     public HistoryReader createReader() {
-        return new Reader();
+        return new ProjectingReader(new Reader(), indexer::getServiceHash);
     }
 
     @Override

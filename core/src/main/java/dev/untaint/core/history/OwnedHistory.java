@@ -2,10 +2,12 @@ package dev.untaint.core.history;
 
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -100,19 +102,81 @@ public final class OwnedHistory extends ForwardingHistory {
 
         @Override
         public @Nullable RecordView read(long offset) {
-            RecordView record = super.read(offset);
-            shardId = super.getShardId();
-            if (record == null || isOriginal(shardId)) {
-                return record;
+            return filterRecord(super.read(offset), super.getShardId(), getPosition());
+        }
+
+        @Override
+        public @Nullable RecordView readEvent(long term, long offset) {
+            return filterRecord(super.readEvent(term, offset), super.getShardId(), getPosition());
+        }
+
+        @Override
+        public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+            return new ForwardingWriteCursor(super.findWrites(requestIds, fromOffset, toOffset)) {
+                @Override
+                public @Nullable RecordView readNext() {
+                    RecordView step = source.readNext();
+                    while (step != null && filterRecord(step, source.getShardId(), source.getPosition()) == null) {
+                        step = source.readNext();
+                    }
+                    return step;
+                }
+
+                @Override
+                public int getShardId() {
+                    return shardId;
+                }
+            };
+        }
+
+        @Override
+        public void summarizeField(
+                long term,
+                long fromOffset,
+                long toOffset,
+                int maxCount,
+                LongArrayList offsets,
+                SummaryConsumer consumer) {
+            super.summarizeField(
+                    term,
+                    fromOffset,
+                    toOffset,
+                    maxCount,
+                    offsets,
+                    (key, field, summary) -> filterSummary(key, field, summary, consumer));
+        }
+
+        /** Accepts the summary of a hidden stream without passing it on, and refuses one that is partly hidden. */
+        private boolean filterSummary(
+                ByteSlice key, ByteSlice field, CounterSummary summary, SummaryConsumer consumer) {
+            int streamId = summary.lastShardId;
+            if (!isVisible(key, streamId, summary.minPosition)) {
+                return streamsById.get(streamId) == null;
             }
-            StoredStream stream = findVisibleStream(shardId, getPosition());
-            if (stream == null) {
+            summary.lastShardId = shardId;
+            return consumer.acceptSummary(key, field, summary);
+        }
+
+        private @Nullable RecordView filterRecord(@Nullable RecordView record, int streamId, long position) {
+            if (record == null) {
                 return null;
             }
+            ByteSlice key = record.isStep() || record.isCompensated() ? record.getKey() : null;
+            return isVisible(key, streamId, position) ? record : null;
+        }
+
+        /** Sets {@link #shardId}. If it returns true, it does so for all later positions too. */
+        private boolean isVisible(@Nullable ByteSlice key, int streamId, long position) {
+            shardId = streamId;
+            if (isOriginal(streamId)) {
+                return true;
+            }
+            StoredStream stream = findVisibleStream(streamId, position);
+            if (stream == null) {
+                return false;
+            }
             shardId = stream.shardId();
-            boolean mayBeGivenUp =
-                    getPosition() <= stream.splitPosition() && (record.isStep() || record.isCompensated());
-            return mayBeGivenUp && !ownsKey(stream, record.getKey().toString()) ? null : record;
+            return key == null || position > stream.splitPosition() || ownsKey(stream, key.toString());
         }
 
         @Override

@@ -15,7 +15,7 @@ public final class RecordIndexer {
     private static final int INITIAL_CAPACITY = 16;
 
     private final Supplier<Topology> topology;
-    private long[] serviceHashes = new long[NodeIds.MAX_SHARDS];
+    private volatile long[] serviceHashes = new long[NodeIds.MAX_SHARDS];
     private byte[] indexOrdinals = new byte[INITIAL_CAPACITY];
     private long[] terms = new long[INITIAL_CAPACITY];
     private int termCount;
@@ -65,8 +65,19 @@ public final class RecordIndexer {
 
     /** See {@link HistoryWriter#registerStream}. */
     public void registerStream(int streamId, String service) {
-        serviceHashes = LongArrays.grow(serviceHashes, streamId + 1);
-        serviceHashes[streamId] = Terms.hashService(service);
+        long[] hashes = LongArrays.grow(serviceHashes, streamId + 1);
+        hashes[streamId] = Terms.hashService(service);
+        serviceHashes = hashes;
+    }
+
+    /** Any thread may call this. It returns 0 for an abandoned copy of a stream, which no reader sees. */
+    public long getServiceHash(int streamId) {
+        long[] hashes = serviceHashes;
+        if (streamId < NodeIds.MAX_SHARDS && hashes[streamId] == 0) {
+            hashes[streamId] =
+                    Terms.hashService(topology.get().getShard(streamId).service());
+        }
+        return streamId < hashes.length ? hashes[streamId] : 0;
     }
 
     public int getTermCount() {
@@ -116,13 +127,5 @@ public final class RecordIndexer {
         }
         indexOrdinals[termCount] = (byte) index.ordinal();
         terms[termCount++] = term;
-    }
-
-    private long getServiceHash(int shardId) {
-        if (serviceHashes[shardId] == 0) {
-            serviceHashes[shardId] =
-                    Terms.hashService(topology.get().getShard(shardId).service());
-        }
-        return serviceHashes[shardId];
     }
 }

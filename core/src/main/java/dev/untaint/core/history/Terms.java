@@ -3,12 +3,16 @@ package dev.untaint.core.history;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.TraceId;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The term of each {@link Index}. The functions are part of the stored format. Keys hash with the service's name, not
  * the shard, so a term stays the same if its key moves.
  */
 public final class Terms {
+    public static final int HASH_BITS = 40;
+    public static final int FIELD_TERM_BITS = 56;
+
     private Terms() {}
 
     /** Request terms never collide. */
@@ -30,15 +34,32 @@ public final class Terms {
     }
 
     public static long ofField(long keyTerm, String field) {
-        return ByteSlice.computeHash(keyTerm, field);
+        return ofField(keyTerm, field.getBytes(StandardCharsets.UTF_8));
     }
 
     public static long ofField(long keyTerm, byte[] field) {
-        return ByteSlice.computeHash(keyTerm, field);
+        ByteSlice slice = new ByteSlice();
+        slice.wrap(field, 0, field.length);
+        return ofField(keyTerm, slice);
     }
 
+    /**
+     * Timelines are sorted by this term, whose upper bits depend only on the field's name. An attack taints few names,
+     * so the timelines that a repair needs are close to each other. Those bits are never all 0.
+     */
     public static long ofField(long keyTerm, ByteSlice field) {
-        return field.computeHash(keyTerm);
+        long nameHash = Math.max(1, field.computeHash(0) >>> (Long.SIZE - FIELD_TERM_BITS + HASH_BITS));
+        return (nameHash << HASH_BITS) | shortenTerm(field.computeHash(keyTerm));
+    }
+
+    /** Returns the term of the timeline of a key's get_alls, which differs from that of every field. */
+    public static long ofKeyScans(long keyTerm) {
+        return shortenTerm(keyTerm);
+    }
+
+    /** Returns a hash of {@link #HASH_BITS} bits. */
+    public static long shortenTerm(long term) {
+        return HashCommon.murmurHash3(term) >>> (Long.SIZE - HASH_BITS);
     }
 
     public static long ofPrincipal(String principal) {

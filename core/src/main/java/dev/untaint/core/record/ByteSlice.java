@@ -18,8 +18,6 @@ public final class ByteSlice {
     private int offset;
     private int length;
 
-    ByteSlice() {}
-
     /** Returns a 64-bit hash that is part of the stored format. It is not cryptographic. */
     public static long computeHash(long seed, String text) {
         return computeHash(seed, text.getBytes(StandardCharsets.UTF_8));
@@ -51,6 +49,23 @@ public final class ByteSlice {
         return Arrays.equals(bytes, offset, offset + length, other, 0, other.length);
     }
 
+    public boolean contentEquals(ByteSlice other) {
+        return Arrays.equals(bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
+    }
+
+    /** Returns the backing array, in which {@link #getOffset} is an index. */
+    public byte[] getArray() {
+        return bytes;
+    }
+
+    public int getOffset() {
+        return offset;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
     /** Writes the content as {@link ByteWriter#writeBytes} would. */
     public void writeTo(ByteWriter writer) {
         writer.writeUnsigned(length);
@@ -66,13 +81,23 @@ public final class ByteSlice {
         return new String(bytes, offset, length, StandardCharsets.UTF_8);
     }
 
+    /** Refers to the next byte string of {@code reader}. */
+    public void read(ByteReader reader) {
+        int byteCount = reader.skipBytes();
+        wrap(reader.getArray(), reader.getPosition() - byteCount, byteCount);
+    }
+
+    public void wrap(ByteSlice other) {
+        wrap(other.bytes, other.offset, other.length);
+    }
+
     @SuppressWarnings("ReferenceEquality")
-    void read(ByteReader reader) {
-        length = reader.skipBytes();
-        offset = reader.getPosition() - length;
+    public void wrap(byte[] array, int start, int byteCount) {
+        offset = start;
+        length = byteCount;
         // An unconditional store would pay the collector's write barrier for each string.
-        if (bytes != reader.getArray()) {
-            bytes = reader.getArray();
+        if (bytes != array) {
+            bytes = array;
         }
     }
 

@@ -36,9 +36,10 @@ public final class OpCursor {
         }
     }
 
+    static final int SAME_FIELD = 8;
+
     private static final Kind[] KINDS = Kind.values();
     private static final int KIND_MASK = 7;
-    private static final int SAME_FIELD = 8;
     private static final int BEFORE_SHIFT = 4;
     private static final int AFTER_SHIFT = 6;
     private static final int TYPE_MASK = 3;
@@ -56,6 +57,7 @@ public final class OpCursor {
     private int remainingCount;
     private boolean fieldSeen;
     private int header;
+    private int operandsOffset;
     private long number;
     private long createdId;
 
@@ -141,6 +143,12 @@ public final class OpCursor {
         fieldSeen = false;
     }
 
+    /** Lets the first operation repeat {@code previousField}. */
+    void setPreviousField(ByteSlice previousField) {
+        field.wrap(previousField);
+        fieldSeen = true;
+    }
+
     /** Moves to the next operation, or returns false after the last. */
     public boolean next() {
         if (remainingCount == 0) {
@@ -151,12 +159,40 @@ public final class OpCursor {
         if (getKind().hasField()) {
             readField();
         }
+        operandsOffset = reader.getPosition();
         readOperands();
         return true;
     }
 
     public Kind getKind() {
-        return KINDS[header & KIND_MASK];
+        return getKind(header);
+    }
+
+    static Kind getKind(int headerByte) {
+        return KINDS[headerByte & KIND_MASK];
+    }
+
+    int getHeader() {
+        return header;
+    }
+
+    /** Returns where the components after the field start, in the record's array. */
+    int getOperandsOffset() {
+        return operandsOffset;
+    }
+
+    int getOperandsLength() {
+        return reader.getPosition() - operandsOffset;
+    }
+
+    /** Returns the operation of an apply, the service of a send, or the type of an emit. */
+    public ByteSlice getName() {
+        return name;
+    }
+
+    /** Returns the input of a send, or the payload of an emit. */
+    public ByteSlice getPayload() {
+        return payload;
     }
 
     /** Returns the field, if the kind has one. */

@@ -33,6 +33,7 @@ public final class RecordView {
     private final ByteSlice handler = new ByteSlice();
     private final ByteSlice input = new ByteSlice();
     private @Nullable StreamRecord otherRecord;
+    private @Nullable ByteSlice eventField;
     private @Nullable Rerun rerun;
     private @Nullable Outcome outcome;
     private int header;
@@ -78,6 +79,23 @@ public final class RecordView {
     public RecordView wrap(byte[] bytes, int offset, int length) {
         reader.reset(bytes, offset, length);
         readHeader();
+        return this;
+    }
+
+    /**
+     * Shows a record with only the operations of {@code event}. Its type, key, request id and epoch are valid, and it
+     * cannot be decoded.
+     */
+    public RecordView wrapEvent(FieldEvent event) {
+        header = event.compensated ? COMPENSATED_TAG : STEP;
+        otherRecord = null;
+        eventField = event.field;
+        requestId = event.requestId;
+        epoch = event.epoch;
+        key.wrap(event.key);
+        opCount = event.opCount;
+        opsPosition = event.ops.getOffset();
+        reader.reset(event.ops.getArray(), opsPosition, event.ops.getLength());
         return this;
     }
 
@@ -127,6 +145,30 @@ public final class RecordView {
         return principal;
     }
 
+    public ByteSlice getHandler() {
+        return handler;
+    }
+
+    public long getParentId() {
+        return parentId;
+    }
+
+    public long getTimeMillis() {
+        return timeMillis;
+    }
+
+    public long getChildDueMillis() {
+        return childDueMillis;
+    }
+
+    public @Nullable Outcome getOutcome() {
+        return outcome;
+    }
+
+    public @Nullable Rerun getRerun() {
+        return rerun;
+    }
+
     public TraceId getTraceId() {
         return hasFlag(HAS_TRACE) ? new TraceId(traceHigh, traceLow) : TraceId.NONE;
     }
@@ -143,6 +185,9 @@ public final class RecordView {
     public OpCursor rewindOps() {
         reader.seek(opsPosition);
         ops.reset(requestId, opCount);
+        if (eventField != null) {
+            ops.setPreviousField(eventField);
+        }
         return ops;
     }
 
@@ -158,6 +203,7 @@ public final class RecordView {
         int start = reader.getPosition();
         header = reader.readByte();
         otherRecord = null;
+        eventField = null;
         requestId = Ids.NONE;
         if (isStep()) {
             readStepHeader();

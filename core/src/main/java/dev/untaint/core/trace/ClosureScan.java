@@ -3,7 +3,7 @@ package dev.untaint.core.trace;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
-import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
@@ -11,7 +11,6 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.core.trace.collection.RequestSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /**
@@ -47,18 +46,10 @@ public record ClosureScan(
 
     /** Visits the steps in which {@code members} write, send or emit. Any thread may call. */
     void visitWritingSteps(MemberBatch members, StepVisitor visitor) {
-        HistoryReader reader = history.createReader();
-        LongArrayList offsets = new LongArrayList();
-        LongArrayList foundIds = new LongArrayList();
         long fromOffset = history.findFirstOffset(Ids.getTimeMillis(members.ids()[0]));
-        reader.findRequestWrites(members.ids(), fromOffset, closure.endOffset(), offsets, foundIds);
-        for (int index = 0; index < offsets.size(); index++) {
-            reader.prefetchFrom(offsets, index);
-            RecordView step = reader.read(offsets.getLong(index));
-            // The index also has the step that sent a child request.
-            if (step != null && step.getRequestId() == foundIds.getLong(index)) {
-                visitor.visit(offsets.getLong(index), topology.getShard(reader.getShardId()), step);
-            }
+        WriteCursor steps = history.createReader().findWrites(members.ids(), fromOffset, closure.endOffset());
+        for (RecordView step; (step = steps.readNext()) != null; ) {
+            visitor.visit(steps.getOffset(), topology.getShard(steps.getShardId()), step);
         }
     }
 }

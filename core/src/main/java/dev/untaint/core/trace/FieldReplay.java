@@ -42,9 +42,8 @@ final class FieldReplay implements AutoCloseable {
         for (long nextOffset = fromOffset; nextOffset < toOffset; ) {
             nextOffset = loader.findOffsets(name, nextOffset, toOffset, PAGE_RECORDS, offsets);
             for (int index = 0; index < offsets.size(); index++) {
-                loader.reader.prefetchFrom(offsets, index);
                 long offset = offsets.getLong(index);
-                if (loader.hasReachedEpoch(offset, context.job.epoch())) {
+                if (loader.hasReachedEpoch(name, offset, context.job.epoch())) {
                     return state;
                 }
                 EventBlock record = new EventBlock(offset, 1);

@@ -5,6 +5,8 @@ import dev.untaint.core.history.ForwardingReader;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
+import dev.untaint.core.history.SummaryConsumer;
+import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -38,11 +40,33 @@ final class CountingHistory extends ForwardingHistory {
     @Override
     public HistoryReader createReader() {
         return new ForwardingReader(super.createReader()) {
+            /** Counts each id, and each step that it finds. */
             @Override
-            public void findRequestWrites(
-                    long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
+            public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
                 accessCount.addAndGet(requestIds.length);
-                super.findRequestWrites(requestIds, fromOffset, toOffset, offsets, foundIds);
+                for (WriteCursor steps = super.findWrites(requestIds, fromOffset, toOffset);
+                        steps.readNext() != null; ) {
+                    accessCount.incrementAndGet();
+                }
+                return super.findWrites(requestIds, fromOffset, toOffset);
+            }
+
+            /** Offers no summaries, so the bounds also hold for records that are not sealed. */
+            @Override
+            public void summarizeField(
+                    long term,
+                    long fromOffset,
+                    long toOffset,
+                    int maxCount,
+                    LongArrayList offsets,
+                    SummaryConsumer consumer) {
+                findOffsets(Index.FIELD, term, false, fromOffset, toOffset, maxCount, offsets);
+            }
+
+            @Override
+            public @Nullable RecordView readEvent(long term, long offset) {
+                accessCount.incrementAndGet();
+                return super.readEvent(term, offset);
             }
 
             @Override

@@ -37,6 +37,10 @@ final class Counters {
         this.compensations = compensations;
     }
 
+    boolean contains(int row) {
+        return countersByRow.containsKey(row);
+    }
+
     /** Starts a counter with a field's first write, if that is possible. */
     void addField(int row, long offset, long delta) {
         if (isCountable(offset, delta)) {

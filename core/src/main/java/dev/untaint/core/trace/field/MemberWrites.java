@@ -2,10 +2,10 @@ package dev.untaint.core.trace.field;
 
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
-import dev.untaint.core.trace.fold.CounterSummary;
 import dev.untaint.core.trace.read.LargeRecordCache;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 

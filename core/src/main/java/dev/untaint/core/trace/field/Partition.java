@@ -1,7 +1,5 @@
 package dev.untaint.core.trace.field;
 
-import dev.untaint.core.history.HistoryReader;
-import dev.untaint.core.history.Index;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.collection.NameTable;
@@ -9,9 +7,10 @@ import dev.untaint.core.trace.field.FieldTable.Column;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.read.KeyScans;
 import dev.untaint.core.trace.read.LargeRecordCache;
+import dev.untaint.core.trace.read.TimelinePrefetch;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,9 +43,10 @@ public final class Partition implements MemberWrites.Visitor {
     /** By key row: the first get_all in the tail that has not been compared with the key's dirty fields. */
     private final Int2LongLinkedOpenHashMap uncheckedScans = new Int2LongLinkedOpenHashMap();
 
-    private final LongArrayList prefetchTerms = new LongArrayList();
-    private final LongArrayList prefetchOffsets = new LongArrayList();
+    /** The rows whose start offset the current call of {@link #addWrites} has set or lowered. */
+    private final IntArrayList extendedRows = new IntArrayList();
 
+    private final TimelinePrefetch prefetch = new TimelinePrefetch();
     private long timelineBytes;
     /** The first row that the current call of {@link #addWrites} has added. */
     private int firstNewRow;
@@ -78,22 +78,14 @@ public final class Partition implements MemberWrites.Visitor {
             writes.prefetchRows(table);
             writes.drain(this);
         }
+        prefetchTimelines();
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (fold.hasBudget()) {
-                if ((row - firstNewRow) % HistoryReader.PREFETCH_COUNT == 0) {
-                    prefetchLookups(row, Index.KEY);
-                    prefetchLookups(row, Index.FIELD);
-                }
-                if (startsSharedKey(row)) {
-                    fold.loader.shareOffsets(
-                            table.getKeyTerm(table.getKeyRow(row)), table.get(row, Column.START_OFFSET));
-                }
                 foldField(row);
             } else {
                 queue.add(row, table.get(row, Column.START_OFFSET));
             }
         }
-        fold.loader.clearSharedOffsets();
         fold.loader.reader.clearCache();
         fold.addWork(stepCount);
     }
@@ -108,7 +100,10 @@ public final class Partition implements MemberWrites.Visitor {
         int fieldCount = table.getFieldCount();
         int row = table.findOrAddField(keyRow, fieldTerm, field);
         long cleanOffset = context.earlierClosures.findCleanOffset(offset);
-        table.set(row, Column.START_OFFSET, Math.min(cleanOffset, table.get(row, Column.START_OFFSET)));
+        if (cleanOffset < table.get(row, Column.START_OFFSET)) {
+            table.set(row, Column.START_OFFSET, cleanOffset);
+            extendedRows.add(row);
+        }
         table.set(row, Column.LAST_TAINT_OFFSET, Math.max(offset, table.get(row, Column.LAST_TAINT_OFFSET)));
         if (row == fieldCount) {
             counters.addField(row, offset, delta);
@@ -188,29 +183,18 @@ public final class Partition implements MemberWrites.Visitor {
                 + timelineBytes;
     }
 
-    /** Announces the lookups in {@code index} with which the folds of the next new fields will start. */
-    private void prefetchLookups(int fromRow, Index index) {
-        prefetchTerms.clear();
-        prefetchOffsets.clear();
-        for (int row = fromRow; row < Math.min(table.getFieldCount(), fromRow + HistoryReader.PREFETCH_COUNT); row++) {
-            if (index == Index.KEY ? startsSharedKey(row) : !continuesKey(row) && !continuesKey(row + 1)) {
-                prefetchTerms.add(
-                        index == Index.KEY ? table.getKeyTerm(table.getKeyRow(row)) : table.computeFieldTerm(row));
-                prefetchOffsets.add(table.get(row, Column.START_OFFSET));
-            }
+    /** Reads at once what the folds of the {@link #extendedRows} will read first. */
+    private void prefetchTimelines() {
+        for (int index = 0; index < extendedRows.size(); index++) {
+            int row = extendedRows.getInt(index);
+            prefetch.addField(
+                    table.getKeyTerm(table.getKeyRow(row)),
+                    table.computeFieldTerm(row),
+                    table.get(row, Column.START_OFFSET),
+                    counters.contains(row));
         }
-        if (prefetchTerms.size() > 1) {
-            fold.loader.reader.prefetchTerms(index, prefetchTerms, prefetchOffsets);
-        }
-    }
-
-    /** Returns whether {@code row} is the first of several new fields of one key, which share a lookup. */
-    private boolean startsSharedKey(int row) {
-        return continuesKey(row + 1) && (row == firstNewRow || !continuesKey(row));
-    }
-
-    private boolean continuesKey(int row) {
-        return row > 0 && row < table.getFieldCount() && table.getKeyRow(row) == table.getKeyRow(row - 1);
+        extendedRows.clear();
+        prefetch.flush(fold.loader.reader);
     }
 
     /** Returns whether the fold is complete. Otherwise the field is queued again. */

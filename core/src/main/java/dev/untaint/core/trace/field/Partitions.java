@@ -1,10 +1,10 @@
 package dev.untaint.core.trace.field;
 
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.closure.Workers;
 import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.fold.Counter;
-import dev.untaint.core.trace.fold.CounterSummary;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.read.EventLoader;
 import dev.untaint.core.trace.read.FieldName;

@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.fold;
 
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.Collections;

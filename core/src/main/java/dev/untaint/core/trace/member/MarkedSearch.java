@@ -106,6 +106,7 @@ public final class MarkedSearch {
                     MAX_PAGE_RECORDS,
                     offsets);
             for (int element = 0; element < offsets.size(); element++) {
+                reader.prefetchFrom(offsets, element);
                 RecordView record = reader.read(offsets.getLong(element));
                 if (record != null && record.isStep()) {
                     checkStep(record, offsets.getLong(element));

@@ -2,6 +2,7 @@ package dev.untaint.core.trace.member;
 
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
@@ -72,7 +73,10 @@ public final class MemberLoader {
         createTasks(1);
         Task task = tasks.getFirst();
         for (int index = 0; index < offsets.size(); index++) {
-            task.loadStep(offsets.getLong(index), Ids.NONE);
+            RecordView step = task.reader.read(offsets.getLong(index));
+            if (step != null) {
+                task.loadStep(offsets.getLong(index), task.reader.getShardId(), step);
+            }
         }
         task.reader.clearCache();
         return mergeResults(1);
@@ -128,8 +132,6 @@ public final class MemberLoader {
         long firstWriteOffset = Long.MAX_VALUE;
 
         private final TraceContext context;
-        private final LongArrayList offsets = new LongArrayList();
-        private final LongArrayList foundIds = new LongArrayList();
 
         private final RetentionCheck retention;
 
@@ -142,23 +144,15 @@ public final class MemberLoader {
 
         void loadMembers(long[] requestIds, int from, int to) {
             long fromOffset = context.history.findFirstOffset(Ids.getTimeMillis(requestIds[from]));
-            offsets.clear();
-            foundIds.clear();
-            reader.findRequestWrites(
-                    Arrays.copyOfRange(requestIds, from, to), fromOffset, context.endOffset, offsets, foundIds);
-            for (int index = 0; index < offsets.size(); index++) {
-                reader.prefetchFrom(offsets, index);
-                loadStep(offsets.getLong(index), foundIds.getLong(index));
+            WriteCursor steps =
+                    reader.findWrites(Arrays.copyOfRange(requestIds, from, to), fromOffset, context.endOffset);
+            for (RecordView step; (step = steps.readNext()) != null; ) {
+                loadStep(steps.getOffset(), steps.getShardId(), step);
             }
             reader.clearCache();
         }
 
-        /** If {@code requestId} is given, ignores the step of another request, which is its sender. */
-        void loadStep(long offset, long requestId) {
-            RecordView step = reader.read(offset);
-            if (step == null || (requestId != Ids.NONE && step.getRequestId() != requestId)) {
-                return;
-            }
+        void loadStep(long offset, int shardId, RecordView step) {
             retention.collectStartTime(step, startTimes);
             boolean writes = false;
             boolean emits = false;
@@ -173,12 +167,12 @@ public final class MemberLoader {
             if (emits && effects.isFull()) {
                 deferredOffsets.add(offset);
             } else if (emits) {
-                effects.addStep(reader.getShardId(), step);
+                effects.addStep(shardId, step);
             }
             if (writes) {
                 // An unknown shard fails here, with its id in the message.
                 long serviceHash = context.getServiceHash(
-                        context.topology.getShard(reader.getShardId()).id());
+                        context.topology.getShard(shardId).id());
                 firstWriteOffset = Math.min(firstWriteOffset, offset);
                 long keyTerm = Terms.ofKey(serviceHash, step.getKey());
                 writesByPartition[Partitions.getIndex(keyTerm)].addStep(offset, serviceHash, keyTerm, step);

@@ -1,22 +1,22 @@
 package dev.untaint.core.trace.read;
 
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.fold.Counter;
-import dev.untaint.core.trace.fold.CounterSummary;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.RecordHeader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the operations on a field from the history into {@link EventBlock}s. One thread uses it at a time. */
 public final class EventLoader {
-    private static final int MAX_SHARED_OFFSETS = 4;
-
     /** Its cache is outside the memory budget, so a task clears it when it ends. */
     public final HistoryReader reader;
 
@@ -27,10 +27,6 @@ public final class EventLoader {
 
     private final TraceContext context;
 
-    /** If not empty, all records of the key with sharedKeyTerm, from the first of them to the end offset. */
-    private final LongArrayList sharedOffsets = new LongArrayList();
-
-    private long sharedKeyTerm;
     private final LongArrayList counterOffsets = new LongArrayList();
     private LargeRecordCache.@Nullable Entry lastLargeRecord;
 
@@ -45,44 +41,23 @@ public final class EventLoader {
     }
 
     /**
-     * Looks up a key's records from its step at {@code fromOffset}. If they are few, they stand in for the lookups of
-     * its fields until {@link #clearSharedOffsets}.
-     */
-    public void shareOffsets(long keyTerm, long fromOffset) {
-        sharedKeyTerm = keyTerm;
-        sharedOffsets.clear();
-        reader.findOffsets(
-                Index.KEY, keyTerm, false, fromOffset, context.endOffset, MAX_SHARED_OFFSETS + 1, sharedOffsets);
-        if (sharedOffsets.size() > MAX_SHARED_OFFSETS) {
-            sharedOffsets.clear();
-        }
-    }
-
-    public void clearSharedOffsets() {
-        sharedOffsets.clear();
-    }
-
-    /**
      * Replaces {@code offsets} with the first {@code maxCount} offsets of the field in a range.
      *
      * @return the offset up to which they are complete
      */
     public long findOffsets(FieldName name, long fromOffset, long toOffset, int maxCount, LongArrayList offsets) {
         offsets.clear();
-        if (!sharedOffsets.isEmpty()
-                && name.keyTerm == sharedKeyTerm
-                && fromOffset == sharedOffsets.getLong(0)
-                && toOffset == context.endOffset) {
-            offsets.addAll(sharedOffsets);
-            return toOffset;
-        }
         reader.findOffsets(Index.FIELD, name.fieldTerm, false, fromOffset, toOffset, maxCount, offsets);
+        return getCompleteOffset(offsets, maxCount, toOffset);
+    }
+
+    private static long getCompleteOffset(LongArrayList offsets, int maxCount, long toOffset) {
         return offsets.size() < maxCount ? toOffset : offsets.getLong(maxCount - 1) + 1;
     }
 
-    /** Returns the record at {@code offset}, or null if it has expired, or belongs to a key with a colliding term. */
-    @Nullable RecordView readKeyRecord(FieldName name, long offset) {
-        RecordView record = reader.read(offset);
+    /** Returns an event of the timeline of {@code term}, or null if it has expired, or belongs to another key. */
+    @Nullable RecordView readKeyEvent(FieldName name, long term, long offset) {
+        RecordView record = reader.readEvent(term, offset);
         boolean matches = record != null
                 && record.getKey().contentEquals(name.key)
                 && context.getServiceHash(reader.getShardId()) == name.serviceHash;
@@ -107,7 +82,6 @@ public final class EventLoader {
         int start = block.size();
         int index = fromIndex;
         do {
-            reader.prefetchFrom(offsets, index);
             addEvents(name, offsets.getLong(index++), block);
         } while (index < endIndex && !block.isOversized() && !largeRecords.isWindowFull());
         for (int event = start; event < block.size(); event++) {
@@ -117,17 +91,34 @@ public final class EventLoader {
         return index;
     }
 
-    /** Adds up to {@code maxCount} records from the start of {@code gap}. It stops once the field is no counter. */
+    /**
+     * Adds up to {@code maxCount} records from the start of {@code gap}, and the stored summaries among them. It stops
+     * once the field is no counter.
+     */
     public Counter.Page summarizeRecords(FieldName name, Counter.Gap gap, int maxCount, CounterSummary summary) {
-        long toOffset = findOffsets(name, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets);
+        counterOffsets.clear();
+        // A page that ends early, at a full window, must not have the summaries after its end.
+        List<CounterSummary> storedSummaries = new ArrayList<>(0);
+        reader.summarizeField(
+                name.fieldTerm, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets, (key, field, stored) -> {
+                    if (key.contentEquals(name.key)
+                            && field.contentEquals(name.field)
+                            && context.getServiceHash(stored.lastShardId) == name.serviceHash) {
+                        storedSummaries.add(stored);
+                    }
+                    return true;
+                });
         int index = 0;
-        for (; index < counterOffsets.size() && summary.isCounter; index++) {
-            long offset = counterOffsets.getLong(index);
-            if (index > 0 && largeRecords.isWindowFull()) {
-                return new Counter.Page(offset, index);
+        while (index < counterOffsets.size() && summary.isCounter && (index == 0 || !largeRecords.isWindowFull())) {
+            summarizeRecord(name, counterOffsets.getLong(index++), summary);
+        }
+        long toOffset = index < counterOffsets.size()
+                ? counterOffsets.getLong(index)
+                : getCompleteOffset(counterOffsets, maxCount, gap.toOffset());
+        for (CounterSummary stored : storedSummaries) {
+            if (stored.getLastOffset() < toOffset) {
+                summary.addAll(stored);
             }
-            reader.prefetchFrom(counterOffsets, index);
-            summarizeRecord(name, offset, summary);
         }
         return new Counter.Page(toOffset, index);
     }
@@ -138,21 +129,21 @@ public final class EventLoader {
         if (record != null) {
             for (OpCursor op = record.rewindOps(); op.next(); ) {
                 if (op.getKind().hasField() && op.getField().contentEquals(name.field)) {
-                    summary.addOp(op, reader, offset);
+                    summary.addOp(op, offset, reader.getShardId(), reader.getPosition());
                 }
             }
         } else if (large != null) {
-            large.visitOps(name, op -> summary.addOp(op, large.header, offset));
+            large.visitOps(name, op -> summary.addOp(op, offset, large.header.shardId(), large.header.position()));
         }
     }
 
     /** Returns whether the record at {@code offset} exists, and has {@code epoch} or a later one. */
-    public boolean hasReachedEpoch(long offset, int epoch) {
+    public boolean hasReachedEpoch(FieldName name, long offset, int epoch) {
         LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
         if (cached != null) {
             return cached.header.epoch() >= epoch;
         }
-        RecordView record = reader.read(offset);
+        RecordView record = reader.readEvent(name.fieldTerm, offset);
         return record != null && record.getEpoch() >= epoch;
     }
 
@@ -183,7 +174,7 @@ public final class EventLoader {
         }
     }
 
-    /** Like {@link #readKeyRecord}, but passes a large record in {@link #lastLargeRecord}, and then returns null. */
+    /** Like {@link #readKeyEvent}, but passes a large record in {@link #lastLargeRecord}, and then returns null. */
     private @Nullable RecordView readSmallRecord(FieldName name, long offset) {
         LargeRecordCache.Entry cached = largeRecords.findEntry(offset);
         if (cached != null) {
@@ -192,7 +183,7 @@ public final class EventLoader {
             lastLargeRecord = matches ? cached : null;
             return null;
         }
-        RecordView record = readKeyRecord(name, offset);
+        RecordView record = readKeyEvent(name, name.fieldTerm, offset);
         if (record == null || record.getOpCount() < LargeRecordCache.MIN_OP_COUNT) {
             lastLargeRecord = null;
             return record;

@@ -1,6 +1,7 @@
 package dev.untaint.core.trace.read;
 
 import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.trace.closure.TraceContext;
@@ -58,7 +59,7 @@ public final class KeyScans {
 
     /** Returns the request of the get_all at {@code offset}, or {@link Ids#NONE} if it does not survive. */
     public long readSurvivor(FieldName name, long offset) {
-        RecordView record = loader.readKeyRecord(name, offset);
+        RecordView record = loader.readKeyEvent(name, Terms.ofKeyScans(name.keyTerm), offset);
         return record != null && context.findRemovalEpoch(record.getRequestId(), offset) == FoldState.SURVIVES
                 ? record.getRequestId()
                 : Ids.NONE;

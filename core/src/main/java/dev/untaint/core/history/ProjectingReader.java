@@ -1,0 +1,99 @@
+package dev.untaint.core.history;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.record.FieldEvent;
+import dev.untaint.core.record.FieldSplitter;
+import dev.untaint.core.record.RecordTemplate;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.WriteProjection;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives from whole records what a sealed history reads from its timelines and its write column. A test on a
+ * {@link MemoryHistory} therefore fails if its subject needs more than those have.
+ */
+final class ProjectingReader extends ForwardingReader {
+    /** Splitting a larger record for each of its fields would take quadratic time. */
+    private static final int MAX_SPLIT_OPS = 32;
+
+    private final IntToLongFunction serviceHashes;
+    private final FieldSplitter splitter = new FieldSplitter();
+    private final FieldEvent event = new FieldEvent();
+    private final RecordView view = new RecordView();
+
+    ProjectingReader(HistoryReader reader, IntToLongFunction serviceHashes) {
+        super(reader);
+        this.serviceHashes = serviceHashes;
+    }
+
+    @Override
+    public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+        RecordTemplate row = new RecordTemplate();
+        ByteWriter record = new ByteWriter();
+        return new ForwardingWriteCursor(super.findWrites(requestIds, fromOffset, toOffset)) {
+            @Override
+            public @Nullable RecordView readNext() {
+                RecordView step = source.readNext();
+                if (step == null) {
+                    return null;
+                }
+                WriteProjection.projectStep(step, row);
+                RecordTemplate.expand(
+                        new ByteReader(row.getTemplate().toByteArray()),
+                        new ByteReader(row.getValues().toByteArray()),
+                        step.getRequestId(),
+                        record);
+                return view.wrap(record.getArray(), 0, record.size());
+            }
+        };
+    }
+
+    @Override
+    public @Nullable RecordView readEvent(long term, long offset) {
+        RecordView record = read(offset);
+        return record != null && findEvent(record, term) ? view.wrapEvent(event) : record;
+    }
+
+    /** Offers a summary of each event with an even offset, so that its caller sees both summaries and events. */
+    @Override
+    public void summarizeField(
+            long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
+        long maxSize = (long) offsets.size() + maxCount;
+        visitOffsets(Index.FIELD, term, false, fromOffset, toOffset, offset -> {
+            if (offset % 2 != 0 || !offerSummary(term, offset, consumer)) {
+                offsets.add(offset);
+            }
+            return offsets.size() < maxSize;
+        });
+    }
+
+    private boolean offerSummary(long term, long offset, SummaryConsumer consumer) {
+        RecordView record = read(offset);
+        if (record == null || !findEvent(record, term)) {
+            return false;
+        }
+        event.offset = offset;
+        event.streamId = getShardId();
+        event.position = getPosition();
+        CounterSummary summary = new CounterSummary();
+        summary.addEvent(event, view);
+        return summary.isCounter && consumer.acceptSummary(event.key, event.field, summary);
+    }
+
+    private boolean findEvent(RecordView record, long term) {
+        if (record.getOpCount() == 0 || record.getOpCount() > MAX_SPLIT_OPS) {
+            return false;
+        }
+        long keyTerm = Terms.ofKey(serviceHashes.applyAsLong(getShardId()), record.getKey());
+        splitter.reset(record, field -> Terms.ofField(keyTerm, field), Terms.ofKeyScans(keyTerm), event);
+        while (splitter.hasNext()) {
+            if (splitter.readNext(event) == term) {
+                return event.opCount > 0;
+            }
+        }
+        return false;
+    }
+}

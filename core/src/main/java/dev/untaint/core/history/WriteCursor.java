@@ -1,0 +1,24 @@
+package dev.untaint.core.history;
+
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.WriteProjection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over the steps in which some requests start, write, send or emit. The steps of one request are in offset
+ * order, but those of different requests may be interleaved. One thread uses it at a time.
+ */
+public interface WriteCursor {
+    /**
+     * Returns the next step, or null after the last. It is valid until the next use of the cursor or of its reader, and
+     * may lack whatever {@link WriteProjection} omits.
+     */
+    @Nullable RecordView readNext();
+
+    /** Returns the offset of the last step. The two getters that follow also refer to that step. */
+    long getOffset();
+
+    int getShardId();
+
+    long getPosition();
+}
