@@ -68,8 +68,9 @@ final class GeneratorContext implements CommandContext {
         this.key = key;
         callIndex = caller == null ? 0 : caller.callCount++;
         fields = service.getKeySpace(key);
-        keyNumber = KeySpace.isWrittenOnce(key) ? Access.NOT_STORED : KeySpace.parseNumber(key);
         stepAccesses = service.isRecorded(key) ? new ArrayList<>() : null;
+        boolean stored = (stepAccesses != null || service.affectsOtherKeys(key)) && !KeySpace.isWrittenOnce(key);
+        keyNumber = stored ? KeySpace.parseNumber(key) : Access.NOT_STORED;
     }
 
     @Nullable Object runHandler(@Nullable Object input) {
@@ -282,7 +283,9 @@ final class GeneratorContext implements CommandContext {
     }
 
     private void addAccess(Access access) {
-        execution.addAccess(access);
+        if (keyNumber != Access.NOT_STORED) {
+            execution.addAccess(access);
+        }
         if (stepAccesses != null) {
             stepAccesses.add(access);
         }

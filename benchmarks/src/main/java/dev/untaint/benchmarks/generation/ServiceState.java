@@ -8,11 +8,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** A service's code and fields, and the owners of its keys. Thread-safe. */
 final class ServiceState {
     private static final int LETTER_COUNT = 26;
+
+    /** No command observes a write in these services. */
+    private static final Set<String> UNOBSERVED_SERVICES = Set.of("gateway", "payment", "payout", "notification");
 
     private final Service service;
     private final Topology topology;
@@ -21,6 +25,7 @@ final class ServiceState {
     private final int[] shardIds;
     private final IntPredicate isRecorded;
     private final boolean hasRecordedShard;
+    private final boolean observed;
 
     /** {@code isRecorded} selects the ids of the shards whose records this process needs. */
     ServiceState(Service service, Topology topology, IntPredicate isRecorded) {
@@ -34,6 +39,7 @@ final class ServiceState {
                 .mapToInt(ShardInfo::id)
                 .toArray();
         hasRecordedShard = Arrays.stream(shardIds).anyMatch(isRecorded);
+        observed = !UNOBSERVED_SERVICES.contains(service.name());
     }
 
     HandlerDefinition<?, ?> getHandler(String name) {
@@ -54,5 +60,10 @@ final class ServiceState {
 
     boolean isRecorded(String key) {
         return hasRecordedShard && isRecorded.test(getShardId(key));
+    }
+
+    /** Returns false if only the key's own shard needs its fields. An event counter never reaches its quota. */
+    boolean affectsOtherKeys(String key) {
+        return observed && key.charAt(0) != 'e';
     }
 }
