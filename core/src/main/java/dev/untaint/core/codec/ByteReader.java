@@ -152,6 +152,15 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, position - length, position);
     }
 
+    /** Reads bytes that have no length prefix. */
+    public byte[] readRaw(long length) {
+        if (length < 0 || length > limit - position) {
+            throw new MalformedDataException("input ends within the " + length + " bytes at position " + position);
+        }
+        position += (int) length;
+        return Arrays.copyOfRange(bytes, position - (int) length, position);
+    }
+
     public String readString() {
         int length = skipBytes();
         return new String(bytes, position - length, length, StandardCharsets.UTF_8);

@@ -86,6 +86,17 @@ public final class ByteWriter {
         writeRaw(value, 0, value.length);
     }
 
+    /** Turns all that was written from {@code start} on into a byte string, as of {@link #writeBytes}. */
+    public void insertLength(int start) {
+        int length = size - start;
+        writeUnsigned(length);
+        int end = size;
+        System.arraycopy(bytes, start, bytes, end - length, length);
+        size = start;
+        writeUnsigned(length);
+        size = end;
+    }
+
     public void writeString(String value) {
         writeBytes(value.getBytes(StandardCharsets.UTF_8));
     }

@@ -36,7 +36,7 @@ public final class RecordIndexer {
     }
 
     private static boolean isWriteWithoutOps(RecordView record) {
-        return !record.isQueryBatch() && (!record.isStep() || record.isChildMarker());
+        return !record.isQueryBatch() && (!record.isStep() || record.hasCallState());
     }
 
     /** Replaces the list with the terms of {@code record}. A term may be listed more than once. */

@@ -6,5 +6,10 @@ public enum EffectStatus {
     COMPENSATED,
     IRREVERSIBLE,
     UNKNOWN,
-    COMPENSATION_FAILED
+    COMPENSATION_FAILED;
+
+    /** Returns whether the outside world is known to be as it would be without the effect. */
+    public boolean isReversed() {
+        return this == CANCELLED || this == COMPENSATED;
+    }
 }

@@ -45,6 +45,9 @@ public final class RecordView {
     private long traceHigh;
     private long traceLow;
     private long timeMillis;
+    private long timestamp;
+    private int detailsPosition;
+    private int detailsEnd;
     private long childDueMillis;
     private long changedFieldTotal;
 
@@ -90,6 +93,7 @@ public final class RecordView {
         header = event.compensated ? COMPENSATED_TAG : STEP;
         otherRecord = null;
         eventField = event.field;
+        timestamp = Timestamps.NONE;
         requestId = event.requestId;
         epoch = event.epoch;
         key.wrap(event.key);
@@ -118,6 +122,20 @@ public final class RecordView {
     /** Returns whether the record is the first step of a child request. */
     public boolean isChildMarker() {
         return hasFlag(HAS_DUE_TIME);
+    }
+
+    /** Returns whether the record is a step that changes the store even if it only reads. It moves the cursor. */
+    public boolean hasCallState() {
+        if (isChildMarker() || timestamp == Timestamps.NONE) {
+            return isChildMarker();
+        }
+        reader.seek(detailsPosition);
+        return StepDetailsCodec.changesStore(reader);
+    }
+
+    /** Returns the timestamp of a step of format version 2, else {@link Timestamps#NONE}. */
+    public long getTimestamp() {
+        return timestamp;
     }
 
     /** Returns whether the record is the first step of a root call. */
@@ -202,11 +220,19 @@ public final class RecordView {
     void readHeader() {
         int start = reader.getPosition();
         header = reader.readByte();
+        boolean version2 = header == StreamRecordCodec.STEP_VERSION_2;
+        if (version2) {
+            header = reader.readByte() | STEP;
+        }
+        timestamp = Timestamps.NONE;
         otherRecord = null;
         eventField = null;
         requestId = Ids.NONE;
         if (isStep()) {
             readStepHeader();
+            if (version2) {
+                readTimestamp();
+            }
         } else if (isCompensated()) {
             epoch = (int) reader.readUnsigned();
             changedFieldTotal = reader.readUnsigned();
@@ -245,6 +271,27 @@ public final class RecordView {
         }
     }
 
+    private void readTimestamp() {
+        timestamp = Timestamps.createFirst(timeMillis + reader.readSigned()) | reader.readUnsigned();
+        int length = reader.skipBytes();
+        detailsEnd = reader.getPosition();
+        detailsPosition = detailsEnd - length;
+    }
+
+    /** Moves the cursor. */
+    private StepDetails decodeDetails() {
+        if (timestamp == Timestamps.NONE) {
+            return StepDetails.NONE;
+        }
+        reader.seek(detailsPosition);
+        StepDetails details = StepDetailsCodec.read(reader, requestId);
+        if (reader.getPosition() != detailsEnd) {
+            throw new MalformedDataException(
+                    "a step's details end at " + reader.getPosition() + ", expected " + detailsEnd);
+        }
+        return details;
+    }
+
     private boolean hasFlag(int flag) {
         return isStep() && (header & flag) != 0;
     }
@@ -258,6 +305,7 @@ public final class RecordView {
     }
 
     private void validate() {
+        var _ = decodeDetails();
         for (OpCursor cursor = rewindOps(); cursor.next(); ) {
             if (isCompensated()) {
                 requirePut(cursor);
@@ -275,6 +323,7 @@ public final class RecordView {
     }
 
     private Step decodeStep() {
+        StepDetails details = decodeDetails();
         List<Op> decodedOps = new ArrayList<>(opCount);
         for (OpCursor cursor = rewindOps(); cursor.next(); ) {
             decodedOps.add(cursor.decode());
@@ -289,7 +338,9 @@ public final class RecordView {
                 decodedOps,
                 hasFlag(HAS_INPUT) ? input.toByteArray() : null,
                 childDueMillis,
-                outcome);
+                outcome,
+                timestamp,
+                details);
     }
 
     private Compensated decodeCompensated() {

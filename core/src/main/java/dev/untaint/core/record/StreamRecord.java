@@ -17,11 +17,13 @@ public sealed interface StreamRecord {
     /**
      * One step of a command.
      *
+     * @param timeMillis what the handler gets as the current time
      * @param epoch the shard's repair epoch, which child requests start with
      * @param input the request's input, on the first step of its root call
      * @param childDueMillis when the child request was due, on its first step; otherwise 0. Such a step is the marker
      *     that rejects a second delivery.
      * @param outcome the request's outcome, on the last step of its root call
+     * @param timestamp see {@link Timestamps}
      */
     @Tag(0)
     record Step(
@@ -34,8 +36,37 @@ public sealed interface StreamRecord {
             List<Op> ops,
             byte @Nullable [] input,
             long childDueMillis,
-            @Nullable Outcome outcome)
-            implements StreamRecord {}
+            @Nullable Outcome outcome,
+            long timestamp,
+            StepDetails details)
+            implements StreamRecord {
+        /** Creates a step of format version 1, which has no timestamp and no details. */
+        public Step(
+                RequestInfo request,
+                String callPath,
+                String key,
+                String handler,
+                long timeMillis,
+                int epoch,
+                List<Op> ops,
+                byte @Nullable [] input,
+                long childDueMillis,
+                @Nullable Outcome outcome) {
+            this(
+                    request,
+                    callPath,
+                    key,
+                    handler,
+                    timeMillis,
+                    epoch,
+                    ops,
+                    input,
+                    childDueMillis,
+                    outcome,
+                    Timestamps.NONE,
+                    StepDetails.NONE);
+        }
+    }
 
     /** Steps of queries, compressed together. {@code lostCount} earlier ones were dropped at the buffer's limit. */
     @Tag(1)
@@ -141,6 +172,26 @@ public sealed interface StreamRecord {
     /** An administrator has dealt with these interrupted child requests. */
     @Tag(52)
     record InterruptionsDismissed(long[] childIds) implements StreamRecord {}
+
+    /** Until the next such record, the shard creates only timestamps before {@code limitMillis}. */
+    @Tag(53)
+    record TimestampsReserved(long limitMillis) implements StreamRecord {}
+
+    /** The stream's steps after {@code timestamp} ran this {@code version} of the service. */
+    @Tag(54)
+    record CodeDeployed(long timestamp, String version) implements StreamRecord {}
+
+    /**
+     * Deletes entries of the store, other than fields, that nothing needs any more.
+     *
+     * @param attemptWatermark if it is not 0, no attempt of a resumable call with a timestamp up to it starts any more
+     */
+    @Tag(55)
+    record EntriesDeleted(List<byte[]> keys, long attemptWatermark) implements StreamRecord {}
+
+    /** A child request, or a command with an idempotency key, has ended without all its steps. */
+    @Tag(56)
+    record RequestInterrupted(ChildSummary request, String reason) implements StreamRecord {}
 
     record FieldChange(String field, Value before, Value after) {}
 }

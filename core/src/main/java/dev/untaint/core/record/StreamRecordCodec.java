@@ -20,11 +20,14 @@ import java.util.List;
  *              [trace id (16 bytes)], time - the id's time, [time - due time],
  *              epoch, principal, call path, key, handler, [input], operations
  *              With a rerun, [id - parent id] is replaced by: 0, the rerun, id - parent id.
+ * version 2:   127, the step above without its operations, the timestamp's time - time, its low 23 bits,
+ *              the length of the details, {@link StepDetailsCodec details}, operations
  * compensated: 7, epoch, changed field total, key, changes as puts
  * </pre>
  */
 final class StreamRecordCodec implements Codec<StreamRecord> {
     static final int STEP = 0x80;
+    static final int STEP_VERSION_2 = 0x7F;
     static final int HAS_PARENT = 1;
     static final int HAS_TRACE = 2;
     static final int HAS_INPUT = 4;
@@ -65,6 +68,9 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
     private static void writeStep(ByteWriter writer, Step step) {
         RequestInfo request = step.request();
         int header = createHeader(step);
+        if (step.timestamp() != Timestamps.NONE) {
+            writer.writeByte(STEP_VERSION_2);
+        }
         writer.writeByte(header);
         if (step.outcome() != null && getOutcomeCode(step) == EXTENDED_OUTCOME_CODE) {
             OUTCOME_CODEC.write(writer, step.outcome());
@@ -92,6 +98,13 @@ final class StreamRecordCodec implements Codec<StreamRecord> {
         writer.writeString(step.handler());
         if (step.input() != null) {
             writer.writeBytes(step.input());
+        }
+        if (step.timestamp() != Timestamps.NONE) {
+            writer.writeSigned(Timestamps.getTimeMillis(step.timestamp()) - step.timeMillis());
+            writer.writeUnsigned(step.timestamp() & Timestamps.SUFFIX_MASK);
+            int start = writer.size();
+            StepDetailsCodec.write(writer, request.id(), step.details());
+            writer.insertLength(start);
         }
         OpCursor.writeOps(writer, request.id(), step.ops());
     }

@@ -7,12 +7,15 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,12 @@ public final class StoreLayout {
     /** How many fields the repair of the last activated epoch has changed. */
     public static final long REPAIR_CHANGED_FIELDS = 2;
 
+    /** No step has a timestamp with this time or a later one. */
+    public static final long CLOCK_LIMIT_MILLIS = 0;
+
+    /** See {@link StreamRecord.EntriesDeleted#attemptWatermark}. */
+    public static final long CLOCK_ATTEMPT_WATERMARK = 1;
+
     private StoreLayout() {}
 
     /** Passes the mutations of the record at {@code position} to {@code sink}, in order. It reads no state. */
@@ -60,6 +69,15 @@ public final class StoreLayout {
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));
             case StreamRecord.SendInterrupted(ChildSummary child) ->
                 sink.accept(new Mutation(Table.INTERRUPTED.createKey(child.id()), ChildSummary.CODEC.encode(child)));
+            case StreamRecord.RequestInterrupted(ChildSummary request, String reason) ->
+                sink.accept(new Mutation(
+                        Table.INTERRUPTED.createKey(request.id()), new InterruptedRequest(request, reason).encode()));
+            case StreamRecord.TimestampsReserved(long limitMillis) ->
+                sink.accept(createNumber(Table.CLOCK, CLOCK_LIMIT_MILLIS, limitMillis));
+            case StreamRecord.CodeDeployed(long timestamp, String version) ->
+                sink.accept(new Mutation(
+                        Table.CODE_VERSION.createKey(timestamp), version.getBytes(StandardCharsets.UTF_8)));
+            case StreamRecord.EntriesDeleted deleted -> deleteEntries(deleted, sink);
             case StreamRecord.InterruptionsDismissed(long[] childIds) ->
                 Arrays.stream(childIds).forEach(childId -> sink.accept(createDeletion(Table.INTERRUPTED, childId)));
             case StreamRecord.MarkersExpired expired -> {
@@ -75,6 +93,9 @@ public final class StoreLayout {
                 // Any other status follows an EffectExecuted record, which has removed the entries.
                 if (resolved.status() == EffectStatus.CANCELLED || resolved.status() == EffectStatus.UNKNOWN) {
                     removeEffect(resolved.effectId(), sink);
+                }
+                if (resolved.status().isReversed()) {
+                    sink.accept(createDeletion(Table.UNREVERSED_EFFECT, resolved.effectId()));
                 }
             }
             case StreamRecord.Activation activation -> {
@@ -115,6 +136,9 @@ public final class StoreLayout {
         if (entryKey[0] == Table.FIELD.getTag()) {
             return new ByteReader(entryKey, 1, entryKey.length - 1).readString();
         }
+        if (JournalLayout.isJournalEntry(entryKey)) {
+            return new ByteReader(value).readString();
+        }
         return entryKey[0] == Table.EFFECT.getTag()
                 ? StoredEffect.CODEC.decode(value).key()
                 : null;
@@ -132,12 +156,14 @@ public final class StoreLayout {
         if (dueMillis != 0) {
             sink.accept(createMarker(step.request().id(), dueMillis, step.outcome()));
         }
+        JournalLayout.addStep(step, sink);
         for (Op op : step.ops()) {
             switch (op) {
                 case Op.Write write ->
                     sink.accept(createFieldWrite(step.key(), write.field(), position, write.after()));
                 case Op.Send send -> {
-                    byte[] value = StoredSend.CODEC.encode(new StoredSend(step.request(), step.epoch(), send));
+                    byte[] value = StoredSend.CODEC.encode(new StoredSend(
+                            step.request(), step.epoch(), send, step.details().keyedRun()));
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
                 }
                 case Op.Emit emit ->
@@ -150,6 +176,27 @@ public final class StoreLayout {
                                     emit))));
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
             }
+        }
+    }
+
+    /** Returns a record that changes a store like {@code resolved}, and is in no report. */
+    public static StreamRecord createEffectRemoval(StreamRecord.EffectResolved resolved) {
+        if (!resolved.status().isReversed()) {
+            return new StreamRecord.EffectExecuted(resolved.effectId());
+        }
+        List<byte[]> keys = new ArrayList<>();
+        forEachMutation(0, resolved, mutation -> keys.add(mutation.key()));
+        return new StreamRecord.EntriesDeleted(keys, 0);
+    }
+
+    private static void deleteEntries(StreamRecord.EntriesDeleted deleted, Consumer<Mutation> sink) {
+        for (byte[] key : deleted.keys()) {
+            if (key.length > 0 && key[0] != 0 && key[0] != Table.FIELD.getTag()) {
+                sink.accept(new Mutation(key, null));
+            }
+        }
+        if (deleted.attemptWatermark() != 0) {
+            sink.accept(createNumber(Table.CLOCK, CLOCK_ATTEMPT_WATERMARK, deleted.attemptWatermark()));
         }
     }
 

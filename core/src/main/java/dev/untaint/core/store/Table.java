@@ -18,6 +18,17 @@ public enum Table {
     WATERMARK('W'),
     /** By child id: the summary of an interrupted child request that this shard has sent. */
     INTERRUPTED('I'),
+    /** The resumable calls, except the roots of clients' commands. See {@link JournalLayout}. */
+    CALL('C'),
+    CALL_STEP('J'),
+    KEYED_COMMAND('T'),
+    IDEMPOTENCY_KEY('K'),
+    KEYED_EFFECT('Y'),
+    UNREVERSED_EFFECT('X'),
+    /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */
+    CLOCK('L'),
+    /** By the timestamp of its deployment: a version of the service, in UTF-8. */
+    CODE_VERSION('V'),
     /** The order of the entries that a shard has spilled from memory. It is the only table that no record changes. */
     QUEUE('Q'),
     /** By one of the {@code REPAIR_} constants of {@link StoreLayout}: a number. */

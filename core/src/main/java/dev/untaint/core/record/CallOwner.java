@@ -1,0 +1,23 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.codec.Tag;
+
+/** Who repeats a resumable call until it has ended. */
+public sealed interface CallOwner {
+    /** The outbox that delivers a child request. */
+    @Tag(0)
+    record Sender() implements CallOwner {}
+
+    /**
+     * The calling call.
+     *
+     * @param splitHash of the caller's key; with {@code shardId}, it finds the present owner of that key
+     * @param targetDigest of the callee's key, handler and input
+     */
+    @Tag(1)
+    record Caller(int shardId, int splitHash, int targetDigest) implements CallOwner {}
+
+    /** A client. The first two components are a digest of the idempotency key, the principal and the target. */
+    @Tag(2)
+    record Client(long digestHigh, long digestLow, long inputDigest) implements CallOwner {}
+}

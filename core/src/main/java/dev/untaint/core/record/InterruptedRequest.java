@@ -1,0 +1,22 @@
+package dev.untaint.core.record;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+
+/** A request that has ended without all its steps, and that an administrator has not dismissed. */
+public record InterruptedRequest(ChildSummary request, String reason) {
+    /** Decodes an entry of the store, which has no reason if a {@link StreamRecord.SendInterrupted} wrote it. */
+    public static InterruptedRequest decode(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        return new InterruptedRequest(
+                ChildSummary.CODEC.read(reader),
+                reader.hasRemaining() ? reader.readString() : "a crash has interrupted it");
+    }
+
+    public byte[] encode() {
+        ByteWriter writer = new ByteWriter();
+        ChildSummary.CODEC.write(writer, request);
+        writer.writeString(reason);
+        return writer.toByteArray();
+    }
+}

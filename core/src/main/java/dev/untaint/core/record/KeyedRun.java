@@ -1,0 +1,12 @@
+package dev.untaint.core.record;
+
+/**
+ * Identifies a command with an idempotency key, in all its calls and descendants.
+ *
+ * @param firstRequestId differs from {@code requestId} if a cutover has aborted an earlier run with the same key
+ */
+public record KeyedRun(long firstRequestId, long requestId) {
+    public boolean followsAbortedRun() {
+        return firstRequestId != requestId;
+    }
+}

@@ -1,0 +1,188 @@
+package dev.untaint.core.store;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.CallOwner;
+import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.StreamRecord;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of {@link StoreLayout} that resumption needs. Each value starts with the key to which it belongs.
+ *
+ * <pre>
+ * | CALL              | request id | call path |                           StoredCall
+ * | KEYED_COMMAND     | request id |                                       StoredCall of a client's root call
+ * | CALL_STEP         | request id | record index (32 bits) | call path |  key, step; until the call ends
+ * | IDEMPOTENCY_KEY   | digest (128 bits) | request id |                   key
+ * | KEYED_EFFECT      | first run's id | key's hash | effect id | run's id |
+ *                                                                          KeyedEffect that the run emitted or paired
+ * | UNREVERSED_EFFECT | effect id |                                        key; until it is cancelled or compensated
+ * </pre>
+ */
+public final class JournalLayout {
+    private static final List<Table> TABLES = List.of(
+            Table.CALL,
+            Table.KEYED_COMMAND,
+            Table.CALL_STEP,
+            Table.IDEMPOTENCY_KEY,
+            Table.KEYED_EFFECT,
+            Table.UNREVERSED_EFFECT);
+    private static final Codec<String> KEY_CODEC = Codecs.get(String.class);
+
+    private JournalLayout() {}
+
+    public static boolean isJournalEntry(byte[] entryKey) {
+        for (Table table : TABLES) {
+            if (entryKey[0] == table.getTag()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public static byte[] createCallKey(long requestId, String callPath) {
+        return appendPath(Table.CALL.createKey(requestId), callPath);
+    }
+
+    /** The inverse of {@link #createCallKey}, with {@link Table#parseId}. */
+    public static String parseCallPath(byte[] entryKey) {
+        return new String(entryKey, 1 + Long.BYTES, entryKey.length - 1 - Long.BYTES, StandardCharsets.UTF_8);
+    }
+
+    public static byte[] createIdempotencyPrefix(CallOwner.Client client) {
+        return appendIds(Table.IDEMPOTENCY_KEY.createKey(client.digestHigh()), client.digestLow());
+    }
+
+    /** Returns the prefix of the effects that all runs of a command have on {@code key}. */
+    public static byte[] createEffectPrefix(KeyedRun run, String key) {
+        return appendIds(Table.KEYED_EFFECT.createKey(run.firstRequestId()), ByteSlice.computeHash(0, key));
+    }
+
+    /** Only for the key of an entry of {@link Table#KEYED_EFFECT}. */
+    public static long parseEffectId(byte[] entryKey) {
+        return ByteBuffer.wrap(entryKey).getLong(entryKey.length - 2 * Long.BYTES);
+    }
+
+    /** Only for the key of an entry of {@link Table#KEYED_EFFECT} or {@link Table#IDEMPOTENCY_KEY}. */
+    public static long parseRunId(byte[] entryKey) {
+        return ByteBuffer.wrap(entryKey).getLong(entryKey.length - Long.BYTES);
+    }
+
+    public static StreamRecord.@Nullable Step readStep(Store store, long requestId, String callPath, int recordIndex) {
+        byte[] value = store.get(createStepKey(requestId, callPath, recordIndex));
+        if (value == null) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        reader.skipBytes();
+        return (StreamRecord.Step) StreamRecord.CODEC.read(reader);
+    }
+
+    /** Passes the keys of all entries of {@code call} to {@code sink}. */
+    public static void forEachEntryKey(StoredCall call, String callPath, Consumer<byte[]> sink) {
+        long requestId = call.request().id();
+        sink.accept(createStateKey(call.owner(), requestId, callPath));
+        if (call.owner() instanceof CallOwner.Client client) {
+            sink.accept(appendIds(createIdempotencyPrefix(client), requestId));
+        }
+        for (int index = 0; call.output() == null && index < call.recordCount(); index++) {
+            sink.accept(createStepKey(requestId, callPath, index));
+        }
+    }
+
+    static void addStep(StreamRecord.Step step, Consumer<Mutation> sink) {
+        if (step.details().resumePoint() instanceof ResumePoint point) {
+            addResumePoint(step, point, sink);
+        }
+        if (step.details().keyedRun() instanceof KeyedRun run) {
+            addEffects(step, run, sink);
+        }
+    }
+
+    private static void addResumePoint(StreamRecord.Step step, ResumePoint point, Consumer<Mutation> sink) {
+        long requestId = step.request().id();
+        boolean last = step.details().callOutcome() != null;
+        // The marker of a child request has its outcome, and nobody gets its output.
+        sink.accept(new Mutation(
+                createStateKey(point.owner(), requestId, step.callPath()),
+                last && point.owner() instanceof CallOwner.Sender
+                        ? null
+                        : StoredCall.CODEC.encode(StoredCall.create(step, point))));
+        if (point.recordIndex() == 0 && point.owner() instanceof CallOwner.Client client) {
+            sink.accept(
+                    new Mutation(appendIds(createIdempotencyPrefix(client), requestId), KEY_CODEC.encode(step.key())));
+        }
+        if (last) {
+            for (int index = 0; index < point.recordIndex(); index++) {
+                sink.accept(new Mutation(createStepKey(requestId, step.callPath(), index), null));
+            }
+        } else {
+            ByteWriter value = new ByteWriter();
+            value.writeString(step.key());
+            StreamRecord.CODEC.write(value, step);
+            sink.accept(
+                    new Mutation(createStepKey(requestId, step.callPath(), point.recordIndex()), value.toByteArray()));
+        }
+    }
+
+    private static void addEffects(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
+        byte[] prefix = createEffectPrefix(run, step.key());
+        for (Op op : step.ops()) {
+            if (op instanceof Op.Emit emit) {
+                sink.accept(new Mutation(
+                        appendIds(prefix, emit.effectId(), run.requestId()),
+                        KeyedEffect.CODEC.encode(KeyedEffect.create(step.key(), emit))));
+                sink.accept(
+                        new Mutation(Table.UNREVERSED_EFFECT.createKey(emit.effectId()), KEY_CODEC.encode(step.key())));
+            }
+        }
+        for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
+            sink.accept(new Mutation(
+                    appendIds(prefix, paired.effectId(), run.requestId()),
+                    KeyedEffect.CODEC.encode(new KeyedEffect(step.key(), "", 0))));
+        }
+    }
+
+    private static byte[] createStateKey(CallOwner owner, long requestId, String callPath) {
+        return owner instanceof CallOwner.Client
+                ? Table.KEYED_COMMAND.createKey(requestId)
+                : createCallKey(requestId, callPath);
+    }
+
+    private static byte[] createStepKey(long requestId, String callPath, int recordIndex) {
+        return appendPath(
+                ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES)
+                        .put(Table.CALL_STEP.createKey(requestId))
+                        .putInt(recordIndex)
+                        .array(),
+                callPath);
+    }
+
+    private static byte[] appendPath(byte[] prefix, String callPath) {
+        byte[] path = callPath.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(prefix.length + path.length)
+                .put(prefix)
+                .put(path)
+                .array();
+    }
+
+    private static byte[] appendIds(byte[] prefix, long... ids) {
+        ByteBuffer key =
+                ByteBuffer.allocate(prefix.length + ids.length * Long.BYTES).put(prefix);
+        for (long id : ids) {
+            key.putLong(id);
+        }
+        return key.array();
+    }
+}
