@@ -9,7 +9,7 @@ import dev.untaint.benchmarks.host.RemoteLogHosts;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterDirectory;
@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -30,7 +31,7 @@ class GeneratedIncidentTest {
     @TempDir
     Path directory;
 
-    /** The log nodes and the shards get their data separately, and the oracle runs behind an agent, as on many machines. */
+    /** Half of the shards get their data separately, and the oracle runs behind an agent, as on many machines. */
     @Test
     void repairsAndVerifiesAGeneratedHistory() throws Exception {
         Profile profile = ProfileReader.readPackaged(
@@ -52,8 +53,10 @@ class GeneratedIncidentTest {
                         .build());
         ClusterFile cluster = files.readClusterFile();
         NodeDataGenerator.writeEndTime(cluster);
-        NodeDataGenerator.generate(profile, cluster, LogNodeConfig.class::isInstance, _ -> {});
-        NodeDataGenerator.generate(profile, cluster, ServiceNodeConfig.class::isInstance, _ -> {});
+        Predicate<NodeConfig> isOnFirstHost =
+                node -> !(node instanceof ServiceNodeConfig shard) || shard.shardId() % 2 == 0;
+        NodeDataGenerator.generate(profile, cluster, isOnFirstHost, _ -> {});
+        NodeDataGenerator.generate(profile, cluster, isOnFirstHost.negate(), _ -> {});
         var logHost = new LocalLogHost(cluster, _ -> Optional.of(ProcessHandle.current()), _ -> {});
 
         try (var nodes = InProcessCluster.start(files, new Tamberlo());

@@ -12,6 +12,8 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.runtime.store.RocksStore;
 import dev.untaint.server.replica.GroupImport;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -48,6 +50,9 @@ public final class NodeDataGenerator {
     private final List<Runnable> closers = new ArrayList<>();
     private final List<Callable<Boolean>> finishers = new ArrayList<>();
     private final Map<Integer, GeneratedStream> streams = new HashMap<>();
+
+    /** By shard id. The sink of a log group on this machine takes over those of its shards. */
+    private final Map<Integer, StreamSink> unassignedStores = new HashMap<>();
 
     private NodeDataGenerator(Profile profile, ClusterFile cluster, Consumer<String> progress) {
         this.progress = progress;
@@ -98,13 +103,14 @@ public final class NodeDataGenerator {
                 throw new BenchmarkException(node.dataDirectory() + " exists; a generated history needs a new cluster");
             }
         }
+        cluster.getServiceNodes().stream().filter(isLocal).forEach(this::addStore);
         for (List<LogNodeConfig> replicas : cluster.getLogNodes().stream()
                 .filter(isLocal)
                 .collect(Collectors.groupingBy(LogNodeConfig::group))
                 .values()) {
             addGroup(replicas);
         }
-        cluster.getServiceNodes().stream().filter(isLocal).forEach(this::addStore);
+        unassignedStores.forEach((shardId, sink) -> generator.addSink(List.of(shardId), sink));
         if (finishers.isEmpty()) {
             throw new BenchmarkException("the cluster has no node on this host");
         }
@@ -128,7 +134,7 @@ public final class NodeDataGenerator {
         var store = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
         closers.add(store::close);
         var sink = new StoreSink(store);
-        generator.addSink(List.of(node.shardId()), sink);
+        unassignedStores.merge(node.shardId(), sink, StreamSink::combineWith);
         finishers.add(Executors.callable(sink::finish, true));
     }
 
@@ -150,7 +156,15 @@ public final class NodeDataGenerator {
                 .filter(shard -> shard.group() == replicas.getFirst().group())
                 .map(ShardInfo::id)
                 .toList();
-        generator.addSink(shardIds, StreamSink.of(history));
+        Int2ObjectMap<StreamSink> sinks = new Int2ObjectOpenHashMap<>();
+        for (int shardId : shardIds) {
+            StreamSink store = unassignedStores.remove(shardId);
+            sinks.put(shardId, store == null ? StreamSink.of(history) : store.combineWith(StreamSink.of(history)));
+        }
+        generator.addSink(
+                shardIds,
+                (shardId, position, records, timeMillis) ->
+                        sinks.get(shardId).prepareAppend(shardId, position, records, timeMillis));
         finishers.add(() -> {
             history.awaitSnapshots();
             ProcessTimes.waitUntilIdle();

@@ -13,6 +13,15 @@ public interface StreamSink {
      */
     Runnable prepareAppend(int shardId, long firstPosition, List<StreamRecord> records, long timeMillis);
 
+    default StreamSink combineWith(StreamSink other) {
+        return (shardId, firstPosition, records, timeMillis) -> {
+            List<Runnable> appends = List.of(
+                    prepareAppend(shardId, firstPosition, records, timeMillis),
+                    other.prepareAppend(shardId, firstPosition, records, timeMillis));
+            return () -> appends.forEach(Runnable::run);
+        };
+    }
+
     /** Returns a sink that encodes the records as a shard does, and appends them as a log group does. */
     static StreamSink of(HistoryWriter history) {
         var appendWriter = new ByteWriter();
