@@ -20,15 +20,21 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.step.KeyView;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.Operations;
+import dev.untaint.core.step.StepExecutor;
+import dev.untaint.core.step.StepParameters;
+import dev.untaint.core.step.StepResult;
+import dev.untaint.core.step.StepSink;
 import dev.untaint.runtime.json.JsonCodec;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -47,7 +53,7 @@ final class RecordingContext implements CommandContext {
     private final int depth;
     private final Service service;
     private final Map<String, Value> fields;
-    private final List<Op> ops = new ArrayList<>();
+    private StepExecutor step;
     private byte @Nullable [] rootInput;
     private int callCount;
 
@@ -60,6 +66,7 @@ final class RecordingContext implements CommandContext {
         request = call.request();
         service = interpreter.getService(call.service());
         fields = interpreter.getFields(call.service(), call.key());
+        step = startStep();
     }
 
     @Nullable Object runHandler() {
@@ -95,15 +102,14 @@ final class RecordingContext implements CommandContext {
 
     @Override
     public <T> @Nullable T get(Field<T> field) {
-        ops.add(new Op.Get(field.name(), 1));
-        trace.observations.add(getValue(field));
-        return decode(field.type(), getValue(field));
+        Value value = step.get(field.name());
+        trace.observations.add(value);
+        return decode(field.type(), value);
     }
 
     @Override
     public FieldValues getAll() {
-        ops.add(new Op.GetAll());
-        Map<String, Value> snapshot = new TreeMap<>(fields);
+        Map<String, Value> snapshot = step.getAll();
         trace.observations.add(snapshot);
         return new FieldValues() {
             @Override
@@ -120,37 +126,35 @@ final class RecordingContext implements CommandContext {
 
     @Override
     public boolean atLeast(Field<Long> field, long threshold) {
-        boolean result = getValue(field).isAtLeast(threshold);
-        ops.add(new Op.AtLeast(field.name(), threshold, result));
+        boolean result = step.atLeast(field.name(), threshold);
         trace.observations.add(result);
         return result;
     }
 
     @Override
     public <T> void set(Field<T> field, T value) {
-        write(new Op.Put(field.name(), getValue(field), encode(value)));
+        step.put(field.name(), encode(value));
     }
 
     @Override
     public void delete(Field<?> field) {
-        write(new Op.Put(field.name(), getValue(field), Value.ABSENT));
+        step.put(field.name(), Value.ABSENT);
     }
 
     @Override
     public void add(Field<Long> field, long delta) {
-        write(new Op.Add(field.name(), getValue(field), delta));
+        step.add(field.name(), delta);
     }
 
     @Override
     public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
-        T after = operation.body().apply(decode(field.type(), getValue(field)), argument);
-        write(new Op.Apply(field.name(), getValue(field), operation.name(), encode(argument), encode(after)));
+        step.apply(field.name(), operation.name(), encode(argument));
     }
 
     @Override
     public <I> String send(CommandRef<I, ?> target, String targetKey, I input, Duration delay) {
-        RequestInfo child = new RequestInfo(interpreter.createId(), request.id(), request.principal(), TraceId.NONE);
-        ops.add(new Op.Send(child.id(), target.service(), targetKey, target.name(), JsonCodec.encode(input), 0));
+        RequestInfo child =
+                request.createChild(step.send(target.service(), targetKey, target.name(), JsonCodec.encode(input), 0));
         trace.children.add(new Call(child, target.service(), target.name(), targetKey, input));
         return Ids.formatRequestId(child.id());
     }
@@ -158,9 +162,7 @@ final class RecordingContext implements CommandContext {
     @Override
     public <P> String emit(EffectType<P> type, P payload, Duration delay) {
         Objects.requireNonNull(service.effects().get(type.name()), "the service does not declare the effect type");
-        long effectId = interpreter.createId();
-        ops.add(new Op.Emit(effectId, type.name(), JsonCodec.encode(payload), 0));
-        return Ids.formatEffectId(effectId);
+        return Ids.formatEffectId(step.emit(type.name(), JsonCodec.encode(payload), 0));
     }
 
     @Override
@@ -216,12 +218,19 @@ final class RecordingContext implements CommandContext {
     }
 
     private void endStep(@Nullable Outcome outcome) {
+        List<Op> ops = step.getOps();
+        step = startStep();
+        for (Op op : ops) {
+            if (op instanceof Op.Write write) {
+                SerialInterpreter.setField(fields, write.field(), write.after());
+            }
+        }
         if (ops.isEmpty() && rootInput == null && outcome == null) {
             return;
         }
         long timeMillis = Ids.getTimeMillis(request.id());
         long dueMillis = rootInput != null && request.parentId() != Ids.NONE ? timeMillis : 0;
-        var step = new StreamRecord.Step(
+        var record = new StreamRecord.Step(
                 request,
                 callPath,
                 call.key(),
@@ -232,18 +241,69 @@ final class RecordingContext implements CommandContext {
                 rootInput,
                 dueMillis,
                 outcome);
-        trace.steps.add(new SerialInterpreter.ServiceStep(call.service(), step));
+        trace.steps.add(new SerialInterpreter.ServiceStep(call.service(), record));
         ops.clear();
         rootInput = null;
     }
 
-    private Value getValue(Field<?> field) {
-        return fields.getOrDefault(field.name(), Value.ABSENT);
+    private StepExecutor startStep() {
+        var key = new MapKey(interpreter, service, fields);
+        return new StepExecutor(
+                key,
+                key,
+                new StepParameters(Limits.DEFAULTS, key, StepParameters.Mode.COMMAND, 0, List.of(), false, 0));
     }
 
-    private void write(Op.Write op) {
-        ops.add(op);
-        SerialInterpreter.setField(fields, op.field(), op.after());
+    /** What a step needs from its key and its service. All fields have the same version. */
+    private record MapKey(SerialInterpreter interpreter, Service service, Map<String, Value> fields)
+            implements KeyView, StepSink, Operations {
+        @Override
+        public Value getValue(String field) {
+            return fields.getOrDefault(field, Value.ABSENT);
+        }
+
+        @Override
+        public long getVersion(String field) {
+            return 1;
+        }
+
+        @Override
+        public NavigableMap<String, Value> getAll(Limits limits) {
+            return new TreeMap<>(fields);
+        }
+
+        @Override
+        public int countFields(long limit) {
+            return fields.size();
+        }
+
+        @Override
+        public long createId() {
+            return interpreter.createId();
+        }
+
+        @Override
+        public void onStepEnded(StepResult result) {
+            throw new UnsupportedOperationException("the context ends its steps itself");
+        }
+
+        @Override
+        public boolean hasOperation(String name) {
+            return service.operations().containsKey(name);
+        }
+
+        @Override
+        public Value applyOperation(String name, Value current, Value argument) {
+            return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument);
+        }
+    }
+
+    private static <T, A> Value evaluate(Operation<T, A> operation, Value current, Value argument) {
+        return encode(operation
+                .body()
+                .apply(
+                        decode(operation.valueType(), current),
+                        Objects.requireNonNull(decode(operation.argumentType(), argument))));
     }
 
     private static Value encode(Object object) {
