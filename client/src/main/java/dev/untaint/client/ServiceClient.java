@@ -1,11 +1,14 @@
 package dev.untaint.client;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,21 +17,33 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Calls handlers over HTTP, on the shard that owns the key. Thread-safe. Never retries: calls are not idempotent. */
+/**
+ * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses the
+ * connection. It never repeats a call that may have arrived, since calls are not idempotent. Thread-safe.
+ */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
     private final HttpClient http;
-    private final ClusterFile cluster;
+    private final ServiceNodeConfig firstNode;
+    private final Map<String, List<ServiceNodeConfig>> nodesByService;
     private final Topology topology;
 
     public ServiceClient(ClusterFile cluster) {
         this.http = HttpClients.createIngressBuilder(cluster).build();
-        this.cluster = cluster;
+        this.firstNode = cluster.getServiceNodes().getFirst();
+        this.nodesByService = cluster.getServiceNodes().stream()
+                .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
+                .collect(groupingBy(ServiceNodeConfig::service));
         this.topology = cluster.toTopology();
     }
 
@@ -52,10 +67,22 @@ public final class ServiceClient implements AutoCloseable {
                     "principal must be ASCII without surrounding spaces, but is '" + principal + "'");
         }
         ShardInfo owner = topology.findOwner(service, key);
-        int shardId = (owner == null ? topology.getShards().getFirst() : owner).id();
+        List<ServiceNodeConfig> nodes = new ArrayList<>(nodesByService.getOrDefault(service, List.of(firstNode)));
+        Collections.rotate(nodes, owner == null ? 0 : -owner.index());
         String path =
                 Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
-        URI url = cluster.getNode(shardId).getBaseUrl().resolve(path);
+        for (int index = 0; ; index++) {
+            try {
+                return post(nodes.get(index).httpUrl().resolve(path), principal, body);
+            } catch (ApiException e) {
+                if (!(e.getCause() instanceof ConnectException) || index == nodes.size() - 1) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private CallResponse post(URI url, String principal, String body) throws InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(url)
                 .timeout(CALL_TIMEOUT)
                 .header("Content-Type", "application/json")

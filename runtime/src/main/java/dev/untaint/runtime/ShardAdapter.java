@@ -5,14 +5,14 @@ import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.tls.CertificateMonitor;
-import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.host.ShardHost;
 import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
+import dev.untaint.core.message.Routed;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.IngressRequest;
-import dev.untaint.core.shard.Shard;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
@@ -28,40 +28,42 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the ingress and the transport to the shard, once that exists. Confined to the event loop. */
+/** Connects the ingress and the transport to the {@link ShardHost}, once that exists. Confined to the event loop. */
 final class ShardAdapter implements IngressBackend, TransportListener {
     private final String service;
     private final boolean httpCallsEnabled;
     private final ContextTickets tickets;
     private final CertificateMonitor certificates;
-    private @Nullable Shard shard;
+    private @Nullable ShardHost shards;
+    private int runningCallCount;
 
     /** Without {@code httpCallsEnabled}, the ingress refuses calls, which would bypass the embedding application. */
     ShardAdapter(ServiceNodeConfig node, NodeHost host, boolean httpCallsEnabled) {
         this.service = node.service();
         this.httpCallsEnabled = httpCallsEnabled;
         this.certificates = host.getCertificates();
-        this.tickets = new ContextTickets(node.shardId(), host.getLoop(), host.getEnvironment(), this::findShard);
+        this.tickets = new ContextTickets(
+                node.getNodeId(), host.getLoop(), host.getEnvironment(), host.getDirectory()::findService);
     }
 
     ContextTickets getTickets() {
         return tickets;
     }
 
-    private @Nullable ShardInfo findShard(int shardId) {
-        return shard == null ? null : shard.getTopology().findShard(shardId);
+    boolean hasRunningCalls() {
+        return runningCallCount > 0;
     }
 
-    void start(Shard created) {
-        shard = created;
+    void start(ShardHost created) {
+        shards = created;
         created.start();
     }
 
     void stop(Runnable onStopped) {
-        if (shard == null) {
+        if (shards == null) {
             onStopped.run();
         } else {
-            shard.stop(onStopped);
+            shards.stop(onStopped);
         }
     }
 
@@ -79,7 +81,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
             throw new InvalidRequestException(
                     "unknown service '%s': this shard serves '%s'".formatted(request.service(), service));
         }
-        if (shard == null) {
+        if (shards == null) {
             throw new UntaintException(ErrorCode.UNAVAILABLE, "the shard is starting");
         }
         if (context != null) {
@@ -87,11 +89,15 @@ final class ShardAdapter implements IngressBackend, TransportListener {
             tickets.join(context, target, output -> respond.accept(toCallResponse(output, Ids.NONE, 0, false)));
             return;
         }
-        shard.submit(
+        runningCallCount++;
+        shards.submit(
                 new IngressRequest(
                         request.key(), request.handler(), request.principal(), request.traceId(), request.body()),
-                response -> respond.accept(toCallResponse(
-                        response.output(), response.requestId(), response.epoch(), response.underRepair())));
+                response -> {
+                    runningCallCount--;
+                    respond.accept(toCallResponse(
+                            response.output(), response.requestId(), response.epoch(), response.underRepair()));
+                });
     }
 
     boolean isReady() {
@@ -102,22 +108,17 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     public Optional<String> findReadinessError() {
         return certificates
                 .findError()
-                .or(() -> Optional.ofNullable(shard)
-                        .map(Shard::getGroupStopReason)
-                        .filter(reason -> !reason.isEmpty()))
-                .or(() -> shard != null && shard.isServing()
-                        ? Optional.empty()
-                        : Optional.of("the shard is recovering, draining or has no lease"));
+                .or(() -> shards == null ? Optional.of("the process is starting") : shards.findReadinessError());
     }
 
     @Override
     public long getCallCount() {
-        return shard == null ? 0 : shard.getMetrics().counters().getOrDefault(Counter.CALLS, 0L);
+        return shards == null ? 0 : shards.getCounts().getOrDefault(Counter.CALLS, 0L);
     }
 
     @Override
     public MetricsPage createMetricsPage() {
-        MetricsPage page = ShardMetricsPage.create(isReady(), shard == null ? null : shard.getMetrics());
+        MetricsPage page = ShardMetricsPage.create(isReady(), shards);
         certificates.findExpiry().ifPresent(page::addCertificateExpiry);
         return page;
     }
@@ -126,21 +127,28 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     public void onMessage(int senderNodeId, Message message) {
         if (message instanceof ContextMessage context) {
             tickets.onMessage(senderNodeId, context);
-        } else if (shard != null) {
-            shard.onMessage(senderNodeId, message);
+        } else if (shards != null) {
+            shards.onMessage(senderNodeId, message);
+        }
+    }
+
+    @Override
+    public void onUndelivered(Routed message) {
+        if (shards != null) {
+            shards.onUndelivered(message);
         }
     }
 
     @Override
     public void onDisconnect(int nodeId) {
-        if (shard != null) {
-            shard.onDisconnect(nodeId);
+        if (shards != null) {
+            shards.onDisconnect(nodeId);
         }
     }
 
     @Override
     public int findResponder(int receiverId, MessagePolicy.Awaited kind, long id) {
-        return shard == null ? MessagePolicy.NO_RESPONDER : shard.findResponder(kind, id);
+        return shards == null ? MessagePolicy.NO_RESPONDER : shards.findResponder(receiverId, kind, id);
     }
 
     private static CallResponse toCallResponse(CallOutput output, long requestId, int epoch, boolean underRepair) {

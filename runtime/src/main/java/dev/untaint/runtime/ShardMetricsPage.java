@@ -1,35 +1,53 @@
 package dev.untaint.runtime;
 
+import dev.untaint.core.host.ShardHost;
+import dev.untaint.core.placement.ShardReport;
 import dev.untaint.core.shard.ShardMetrics;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.metrics.MetricsPage;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Names a shard's metrics. */
+/** Names the metrics of a service's process. They are sums over its shards. */
 final class ShardMetricsPage {
+    private static final Map<String, ToLongFunction<ShardMetrics>> GAUGES = Map.ofEntries(
+            Map.entry("active_calls", ShardMetrics::activeCalls),
+            Map.entry("pending_sends", ShardMetrics::pendingSends),
+            Map.entry("pending_effects", ShardMetrics::pendingEffects),
+            Map.entry("blocked_sends", ShardMetrics::blockedSends),
+            Map.entry("waiting_calls", ShardMetrics::waitingCalls),
+            Map.entry("interrupted_children", ShardMetrics::interruptedChildren),
+            Map.entry("held_effects", ShardMetrics::heldEffects),
+            Map.entry("outbox_memory_bytes", ShardMetrics::outboxMemoryBytes),
+            Map.entry("log_backlog_bytes", ShardMetrics::logBacklogBytes),
+            Map.entry("cache_bytes", ShardMetrics::cacheBytes));
+
     private ShardMetricsPage() {}
 
-    /** {@code metrics} is null while the shard is starting. */
-    static MetricsPage create(boolean ready, @Nullable ShardMetrics metrics) {
+    /** {@code host} is null while the process is starting. */
+    static MetricsPage create(boolean ready, @Nullable ShardHost host) {
         MetricsPage page = new MetricsPage(ready);
-        if (metrics != null) {
+        if (host != null) {
+            Map<Counter, Long> counts = host.getCounts();
             for (Counter counter : Counter.values()) {
-                page.addCounter(
-                        counter.name().toLowerCase(Locale.ROOT),
-                        metrics.counters().getOrDefault(counter, 0L));
+                page.addCounter(counter.name().toLowerCase(Locale.ROOT), counts.getOrDefault(counter, 0L));
             }
-            page.addGauge("repair_epoch", metrics.epoch());
-            page.addGauge("active_calls", metrics.activeCalls());
-            page.addGauge("pending_sends", (double) metrics.pendingSends());
-            page.addGauge("pending_effects", (double) metrics.pendingEffects());
-            page.addGauge("blocked_sends", (double) metrics.blockedSends());
-            page.addGauge("waiting_calls", (double) metrics.waitingCalls());
-            page.addGauge("interrupted_children", (double) metrics.interruptedChildren());
-            page.addGauge("held_effects", (double) metrics.heldEffects());
-            page.addGauge("outbox_memory_bytes", (double) metrics.outboxMemoryBytes());
-            page.addGauge("log_backlog_bytes", (double) metrics.logBacklogBytes());
-            page.addGauge("cache_bytes", (double) metrics.cacheBytes());
+            List<ShardMetrics> shards = host.listShardMetrics();
+            page.addGauge(
+                    "repair_epoch",
+                    shards.stream().mapToInt(ShardMetrics::epoch).max().orElse(0));
+            GAUGES.forEach((name, getValue) -> page.addGauge(
+                    name, (double) shards.stream().mapToLong(getValue).sum()));
+            for (ShardReport.Role role : ShardReport.Role.values()) {
+                page.addGauge(
+                        "shards",
+                        (double) host.countShards(role),
+                        "role",
+                        role.name().toLowerCase(Locale.ROOT));
+            }
         }
         return page;
     }

@@ -8,6 +8,9 @@ import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.host.ShardHost;
+import dev.untaint.core.host.ShardStores;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.core.step.Limits;
@@ -19,18 +22,21 @@ import dev.untaint.runtime.http.HttpLimits;
 import dev.untaint.runtime.http.HttpServer;
 import dev.untaint.runtime.http.Ingress;
 import dev.untaint.runtime.http.IngressGuard;
-import dev.untaint.runtime.store.RocksStore;
+import dev.untaint.runtime.store.StoreDirectory;
 import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.NodeHost;
+import dev.untaint.transport.Transport;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One running service shard: the {@link Shard} state machine with its handlers, store, transport and HTTP ingress, on
+ * One running process of a service: the {@link ShardHost} with its handlers, stores, transport and HTTP ingress, on
  * one event loop. Thread-safe. A crash loses nothing, because the store only caches the log.
  */
 public final class ShardServer implements AutoCloseable {
@@ -39,16 +45,20 @@ public final class ShardServer implements AutoCloseable {
     private static final int FEED_HEAP_DIVISOR = 4;
     private static final long DRAIN_TIMEOUT_SECONDS = Shard.MAX_DRAIN_MILLIS / 1_000 + 20;
 
+    private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
+
     private final NodeHost host;
     private final ShardAdapter adapter;
+    private final StoreDirectory stores;
     private @Nullable HttpServer httpServer;
-    private @Nullable RocksStore store;
-    private @Nullable RocksStore feedStore;
+
     private boolean closed;
 
     private ShardServer(Path clusterFile, ServiceNodeConfig node, boolean httpCallsEnabled) {
         host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
         adapter = new ShardAdapter(node, host, httpCallsEnabled);
+        stores = new StoreDirectory(node.dataDirectory(), host.getClusterFile().clusterId(), node.getNodeId());
     }
 
     /**
@@ -89,12 +99,12 @@ public final class ShardServer implements AutoCloseable {
                 .thenCompose(_ -> response);
     }
 
-    /** Returns whether the shard has recovered and holds its lease. */
+    /** Returns whether the process serves a shard, or stands by for its own. */
     public synchronized boolean isReady() {
         return !closed && host.getLoop().call(adapter::isReady);
     }
 
-    /** Refuses new requests, finishes the running ones, releases the lease, and then frees every resource. */
+    /** Hands the shards over to other processes if it can, finishes the running requests, and frees every resource. */
     @Override
     public synchronized void close() {
         if (closed) {
@@ -107,15 +117,23 @@ public final class ShardServer implements AutoCloseable {
                 .join()) {
             LOG.warn("The shard did not drain within {} s", DRAIN_TIMEOUT_SECONDS);
         }
+        awaitForwardedCalls();
         if (httpServer != null) {
             httpServer.close();
         }
         host.close();
-        if (store != null) {
-            store.close();
+        stores.close();
+    }
+
+    private void awaitForwardedCalls() {
+        HttpServer http = httpServer;
+        if (http != null) {
+            http.stopAccepting();
         }
-        if (feedStore != null) {
-            feedStore.close();
+        long deadlineNanos = System.nanoTime() + FORWARDING_TIMEOUT.toNanos();
+        while (host.getLoop().call(() -> adapter.hasRunningCalls() || (http != null && http.hasActiveClients()))
+                && System.nanoTime() < deadlineNanos) {
+            LockSupport.parkNanos(FORWARDING_POLL_INTERVAL.toNanos());
         }
     }
 
@@ -133,22 +151,31 @@ public final class ShardServer implements AutoCloseable {
                 ClusterTls.find(cluster)
                         .map(tls -> tls.createNodeContext(node.name(), Authority.GATEWAY))
                         .orElse(null));
-        RocksStore opened = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
-        store = opened;
-        RocksStore feeds = new RocksStore(node.dataDirectory().resolve("feed"), cluster.clusterId(), node.shardId());
-        feedStore = feeds;
-        feeds.wipe();
-        feeds.deleteDiscardedData();
+        ShardStores.Stores homeStores = stores.openStores(node.shardId());
         ServiceHost code = new ServiceHost(
                 service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
-        loop.run(() -> adapter.start(new Shard(
-                node.toShardInfo(),
-                cluster.toTopology(),
-                createOptions(settings),
-                host.getEnvironment(),
-                opened,
-                feeds,
-                code)));
+        var self = new Member(
+                node.getNodeId(),
+                node.name(),
+                node.service(),
+                node.host(),
+                node.port(),
+                node.httpUrl().toString(),
+                node.host(),
+                Transport.PROTOCOL_VERSION,
+                Member.State.ACTIVE);
+        loop.run(() -> {
+            var shards = new ShardHost(
+                    self,
+                    cluster.toTopology(),
+                    createOptions(settings),
+                    host.getEnvironment(),
+                    code,
+                    stores,
+                    host.getDirectory()::putMember);
+            shards.addHomeShard(node.toShardInfo(), homeStores);
+            adapter.start(shards);
+        });
         LOG.info("Shard {} listens on {}", node.name(), node.httpUrl());
     }
 

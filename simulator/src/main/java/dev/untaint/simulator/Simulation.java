@@ -96,7 +96,7 @@ public final class Simulation {
         return deployedOperations;
     }
 
-    /** Submits {@code program} to the newest process of its key's owner. */
+    /** Submits {@code program} to the newest process on the home machine of its key. */
     public ClientRequest submit(String principal, Program program) {
         ShardNode owner =
                 cluster.getOwner(program.target().service(), program.target().key());
@@ -148,11 +148,13 @@ public final class Simulation {
                         durableState.getRepairs().stream().filter(Simulation::isUnfinished),
                         clients.getRequests().stream().filter(ClientRequest::isPending),
                         durableState.getStreams().stream().filter(stream -> hasWork(stream.summary(), durableState)),
+                        durableState.getTopology().getShards().stream()
+                                .filter(shard ->
+                                        cluster.listServingInstances(shard).isEmpty()),
                         cluster.getShardNodes().stream()
-                                .map(node -> Map.entry(
-                                        node.getInfo(),
-                                        node.getNewestInstance().shard().getMetrics()))
-                                .filter(entry -> isBusy(entry.getValue())))
+                                .flatMap(node -> node.getNewestInstance().host().listShardMetrics().stream()
+                                        .filter(Simulation::isBusy)
+                                        .map(metrics -> Map.entry(node.getInfo(), metrics))))
                 .flatMap(work -> work.limit(1))
                 .findFirst()
                 .map(Object::toString);
@@ -179,7 +181,7 @@ public final class Simulation {
     }
 
     private static boolean isBusy(ShardMetrics metrics) {
-        return !metrics.serving() || metrics.activeCalls() + metrics.pendingSends() + metrics.pendingEffects() > 0;
+        return metrics.activeCalls() + metrics.pendingSends() + metrics.pendingEffects() > 0;
     }
 
     /** A read can fail once even now, when it is the first to reach a damaged store. */

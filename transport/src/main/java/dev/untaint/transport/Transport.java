@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Transport implements Network, AutoCloseable {
+    /** The newest version of the messages between nodes that this build supports. */
+    public static final int PROTOCOL_VERSION = Handshake.PROTOCOL_VERSION;
+
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 8;
     private static final int MAX_RETAINED_ENCODER_BYTES = 1 << 20;

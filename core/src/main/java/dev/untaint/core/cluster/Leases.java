@@ -6,10 +6,10 @@ public final class Leases {
     public static final long HEARTBEAT_MILLIS = 250;
 
     /** An acknowledged append lets the shard answer for this long after it created the append. */
-    public static final long DURATION_MILLIS = 3_000;
+    public static final long DURATION_MILLIS = 1_000;
 
     /** The group takes a lease as ended this long after it received the last append. The margin covers clock drift. */
-    public static final long EXPIRY_MILLIS = 3_400;
+    public static final long EXPIRY_MILLIS = 1_300;
 
     /** Bounds what a shard adds to both times while its commits are slow. */
     public static final int MAX_EXTENSION_MILLIS = 2_000;

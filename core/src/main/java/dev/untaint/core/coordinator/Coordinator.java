@@ -159,7 +159,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     private void onHeartbeat(int senderNodeId, PlacementMessage.Heartbeat heartbeat) {
         CoordinatorLeader confirmedLeader = guard != null && guard.isConfirmed() ? leader : null;
         if (confirmedLeader != null) {
-            confirmedLeader.getPlacementControl().onHeartbeat(senderNodeId, heartbeat.report());
+            confirmedLeader.getPlacementControl().onHeartbeat(senderNodeId, heartbeat);
         }
         Topology topology = state.getLayout().getTopology();
         node.send(

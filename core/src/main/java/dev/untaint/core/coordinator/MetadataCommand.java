@@ -150,4 +150,8 @@ public sealed interface MetadataCommand {
 
     @Tag(82)
     record SaveAssignments(List<Assignment> assignments, List<Move> moves) implements PlacementCommand {}
+
+    /** A node has a newer placement table than this log, so all nodes must load the whole table again. */
+    @Tag(83)
+    record StartPlacementTerm(long term) implements PlacementCommand {}
 }

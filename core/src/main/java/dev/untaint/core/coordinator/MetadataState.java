@@ -109,7 +109,8 @@ final class MetadataState {
     }
 
     CommandResult apply(MetadataCommand command) {
-        if (!(command instanceof MetadataCommand.ChangeLineage || command instanceof MetadataCommand.Barrier)) {
+        // Lost assignments are planned again, so they are no reason to stop.
+if (!(command instanceof MetadataCommand.ChangeLineage || command instanceof MetadataCommand.SaveAssignments || command instanceof MetadataCommand.StartPlacementTerm || command instanceof MetadataCommand.Barrier)) {
             lineage.advancePosition();
         }
         return switch (command) {

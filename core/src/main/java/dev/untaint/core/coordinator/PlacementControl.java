@@ -40,7 +40,9 @@ final class PlacementControl {
     /** A writer epoch is a cluster time. One that is further ahead than this is invalid. */
     private static final long MAX_EPOCH_LEAD_MILLIS = 60_000;
 
-    private final CoordinatorTerm term;
+    private static final long MIN_TABLE_TERM_MILLIS = 10_000;
+
+private final CoordinatorTerm term;
     private final PlacementState state;
     private final PlacementTable table;
     private final MemberMonitor monitor;
@@ -53,6 +55,7 @@ final class PlacementControl {
     private long planMillis = Long.MIN_VALUE / 2;
     private int pendingProposalCount;
     private boolean urgent;
+private boolean tableLost;
 
     PlacementControl(CoordinatorTerm term) {
         this.term = term;
@@ -62,7 +65,9 @@ final class PlacementControl {
         sentVersion = table.getVersion();
     }
 
-    void onHeartbeat(int senderNodeId, @Nullable MemberReport report) {
+    void onHeartbeat(int senderNodeId, PlacementMessage.Heartbeat heartbeat) {
+MemberReport report = heartbeat.report();
+tableLost |= heartbeat.tableVersion().isAfter(table.getVersion());
         subscribers.put(senderNodeId, term.node.getMonotonicMillis());
         if (report == null || report.member().nodeId() != senderNodeId) {
             return;
@@ -104,7 +109,11 @@ final class PlacementControl {
             subscribers.values().removeIf(heartbeatMillis -> now - heartbeatMillis > STABLE_MILLIS);
             subscribers.keySet().forEach(nodeId -> term.node.send(nodeId, update));
         }
-        unsavedMembers.values().forEach(member -> propose(new MetadataCommand.SaveMember(member)));
+        if (tableLost && term.getClusterMillis() > table.getVersion().term() + MIN_TABLE_TERM_MILLIS) {
+propose(new MetadataCommand.StartPlacementTerm(term.getClusterMillis()));
+}
+tableLost = false;
+unsavedMembers.values().forEach(member -> propose(new MetadataCommand.SaveMember(member)));
         unsavedMembers.clear();
         planAssignments(now);
     }

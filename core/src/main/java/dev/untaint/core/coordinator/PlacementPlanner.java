@@ -20,6 +20,8 @@ final class PlacementPlanner {
     /** A move must bring the load of the busier of two members or failure domains below this fraction. */
     private static final double REQUIRED_LOAD_RATIO = 0.8;
 
+    private static final long START_TIMEOUT_MILLIS = 30_000;
+
     private final MemberMonitor monitor;
     private final Map<Integer, Member> members = new TreeMap<>();
     private final List<Assignment> assignments;
@@ -72,7 +74,9 @@ final class PlacementPlanner {
         }
         return streamEligibleIds()
                 .filter(nodeId -> nodeId != ownerId && !(usable && sharesDomain(ownerId, nodeId)))
+                .filter(nodeId -> hasCopy(nodeId, assignment) || !isAwaitingMembers(ownerId))
                 .min(Comparator.<Integer, Boolean>comparing(nodeId -> sharesDomain(ownerId, nodeId))
+                        .thenComparing(nodeId -> !hasCopy(nodeId, assignment))
                         .thenComparingLong(this::countCopies)
                         .thenComparing(nodeId -> nodeId < ownerId))
                 .filter(_ -> tryStartCopy.test(assignment.shardId()))
@@ -169,5 +173,15 @@ final class PlacementPlanner {
         return assignments.stream()
                 .filter(assignment -> assignment.hasNode(nodeId))
                 .count();
+    }
+
+    private boolean hasCopy(int nodeId, Assignment assignment) {
+        return monitor.findShardReport(nodeId, assignment.shardId()) != null;
+    }
+
+    /** At a service's first start, the members that come first would otherwise get all standbys. */
+    private boolean isAwaitingMembers(int ownerId) {
+        return monitor.getLiveMillis(ownerId) < START_TIMEOUT_MILLIS
+                && assignments.stream().anyMatch(assignment -> !members.containsKey(assignment.shardId()));
     }
 }

@@ -49,7 +49,11 @@ public final class PlacementState {
         return switch (command) {
             case MetadataCommand.SaveMember(Member member) -> saveMember(member);
             case MetadataCommand.SetMemberState(String name, Member.State state) -> setMemberState(name, state);
-            case MetadataCommand.SaveAssignments(List<Assignment> assignments, List<Move> newMoves) -> {
+            case MetadataCommand.StartPlacementTerm(long term) -> {
+table.startTerm(term);
+yield new CommandResult.Accepted(0);
+}
+case MetadataCommand.SaveAssignments(List<Assignment> assignments, List<Move> newMoves) -> {
                 assignments.forEach(table::putAssignment);
                 newMoves.forEach(this::addMove);
                 yield new CommandResult.Accepted(0);

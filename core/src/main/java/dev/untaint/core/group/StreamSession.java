@@ -246,7 +246,11 @@ final class StreamSession {
                 () -> history.fetch(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
                 page -> {
                     fetchingNodeIds.remove(nodeId);
-                    term.node.sendToShard(nodeId, shard.id(), new StreamMessage.Fetched(request.fetchId(), page, base));
+                    term.node.sendToShard(
+                            nodeId,
+                            shard.id(),
+                            new StreamMessage.Fetched(
+                                    request.fetchId(), page, base, getState().writerEpoch()));
                 },
                 error -> {
                     fetchingNodeIds.remove(nodeId);

@@ -1,5 +1,6 @@
 package dev.untaint.core.loss;
 
+import dev.untaint.core.lineage.Branch;
 import dev.untaint.core.lineage.HistoryMark;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.LogReceipt;
@@ -129,9 +130,11 @@ public final class LineageState {
         return Objects.requireNonNullElseGet(receipts.get(otherLogId), () -> LogReceipt.createEmpty(otherLogId));
     }
 
-    LogReceipt createReceipt() {
-        return new LogReceipt(logId, lineage.createMark(position), acceptance);
-    }
+    /** It names the last branch with a command, so a leader that has only started on an old copy leaves no trace. */
+LogReceipt createReceipt() {
+Branch branch = lineage.branches().reversed().stream().filter(candidate -> candidate.startPosition() < position).findFirst().orElse(lineage.branches().getFirst());
+return new LogReceipt(logId, new HistoryMark(lineage.originMillis(), branch, position), acceptance);
+}
 
     /** Returns whether this log lacks commands up to {@code mark}, and no operator has accepted that. */
     boolean hasLost(HistoryMark mark) {

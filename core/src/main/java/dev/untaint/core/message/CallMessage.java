@@ -5,12 +5,15 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 
-/** The messages among shards. Each may be lost or reordered. A client's call is never sent again. Tags 64-127. */
+/** The messages among shards. Each may be lost or reordered. No call id is sent twice. Tags 64-127. */
 public sealed interface CallMessage extends ShardMessage {
+    /** A message that the receiving shard answers. */
+    sealed interface Request extends CallMessage {}
+
     /** A client's request, on its way to the owner of its key. */
     @Tag(64)
     record Forward(long callId, String key, String handler, String principal, TraceId traceId, byte[] input)
-            implements CallMessage {}
+            implements Request {}
 
     /**
      * A synchronous call.
@@ -33,7 +36,7 @@ public sealed interface CallMessage extends ShardMessage {
             boolean callerConfirmed,
             byte[] input,
             int callBudget)
-            implements CallMessage {}
+            implements Request {}
 
     /**
      * The end of a synchronous call. In a query, {@code REQUEST_UNDONE} means that it must restart in {@code epoch}.
@@ -95,7 +98,7 @@ public sealed interface CallMessage extends ShardMessage {
             byte[] input,
             long dueMillis,
             long watermarkMillis)
-            implements CallMessage {}
+            implements Request {}
 
     /** The child request has ended, and will never start again. */
     @Tag(71)
@@ -103,11 +106,11 @@ public sealed interface CallMessage extends ShardMessage {
 
     /** A call that has not started, passed on by a former owner of its key. The replies go to {@code senderNodeId}. */
     @Tag(90)
-    record RedirectedInvoke(int senderNodeId, Invoke invoke) implements CallMessage {}
+    record RedirectedInvoke(int senderNodeId, Invoke invoke) implements Request {}
 
     /** Like {@link RedirectedInvoke}, for a client's request. */
     @Tag(91)
-    record RedirectedForward(int senderNodeId, Forward forward) implements CallMessage {}
+    record RedirectedForward(int senderNodeId, Forward forward) implements Request {}
 
     /**
      * The caller's state of the link that carries the calls of its child requests to the receiver.
@@ -117,7 +120,7 @@ public sealed interface CallMessage extends ShardMessage {
      * @param closedLinkId a link on which the caller opens no more calls
      */
     @Tag(74)
-    record LinkSync(long sessionId, long sequence, long[] openCallIds, long closedLinkId) implements CallMessage {}
+    record LinkSync(long sessionId, long sequence, long[] openCallIds, long closedLinkId) implements Request {}
 
     /**
      * The answer to a {@link LinkSync}.
@@ -131,7 +134,7 @@ public sealed interface CallMessage extends ShardMessage {
 
     /** A call of a child request. It gets a confirmed {@link Reply}, or {@link Deferred}. */
     @Tag(76)
-    record LinkInvoke(long linkId, Invoke invoke) implements CallMessage {}
+    record LinkInvoke(long linkId, Invoke invoke) implements Request {}
 
     /** The call has no recorded step, and never will under this id. */
     @Tag(77)
@@ -157,10 +160,20 @@ public sealed interface CallMessage extends ShardMessage {
         CONTAINED
     }
 
-    /** Asks whether the receiver's process is reachable. */
+    /** Asks whether the receiving process serves the shard. */
     @Tag(100)
     record Probe() implements CallMessage {}
 
     @Tag(101)
     record ProbeReply() implements CallMessage {}
+
+    /**
+     * The call or forwarded request has not started, and never will under this id, because the receiving process does
+     * not serve the shard now. For a probe, {@code callId} is 0.
+     *
+     * @param finishingCalls the shard still takes the calls of the requests that it runs
+     * @param reason empty while waiting is likely to help
+     */
+    @Tag(102)
+    record Refused(long callId, boolean finishingCalls, String reason) implements CallMessage {}
 }

@@ -93,6 +93,7 @@ public final class MessagePolicy {
             case CallMessage.Deliver delivery ->
                 isSameService(senderId, Ids.getShardId(delivery.request().id()));
 
+            case CallMessage.Refused refused -> mayAnswer(senderId, receiverId, Awaited.CALL, refused.callId());
             case CallMessage.Reply reply -> mayAnswer(senderId, receiverId, Awaited.CALL, reply.callId());
             case CallMessage.ForwardReply reply ->
                 isSameService(senderId, nodeId) && mayAnswer(senderId, receiverId, Awaited.CALL, reply.callId());

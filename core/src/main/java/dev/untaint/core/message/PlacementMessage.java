@@ -24,7 +24,12 @@ public sealed interface PlacementMessage extends Message {
     @Tag(107)
     record PrepareTakeover(int shardId) implements PlacementMessage {}
 
-    /** The answer of a process that follows the stream, and is not stopping. */
     @Tag(108)
-    record TakeoverStatus(int shardId, boolean ready) implements PlacementMessage {}
+    record TakeoverStatus(int shardId, Readiness readiness) implements PlacementMessage {}
+
+    enum Readiness {
+        READY,
+        CATCHING_UP,
+        UNAVAILABLE
+    }
 }

@@ -151,8 +151,13 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(6)
     record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor) implements FromShard {}
 
+    /** {@code writerEpoch} is the stream's after the page was read, or 0 for the page of a copy. */
     @Tag(7)
-    record Fetched(long fetchId, StreamPage page, CopiedBase base) implements FromGroup {}
+    record Fetched(long fetchId, StreamPage page, CopiedBase base, long writerEpoch) implements FromGroup {
+        public Fetched(long fetchId, StreamPage page, CopiedBase base) {
+            this(fetchId, page, base, 0);
+        }
+    }
 
     /** The records up to {@code position} are the pages of a base state, as the transfer has cut it. */
     record CopiedBase(long transferId, long position) {

@@ -7,8 +7,6 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.call.Call;
 import dev.untaint.core.shard.call.Origin;
-import dev.untaint.core.shard.call.OutgoingCalls;
-import dev.untaint.core.shard.call.PendingReplies;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
@@ -16,6 +14,7 @@ import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.StepException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,37 +23,6 @@ import org.jspecify.annotations.Nullable;
  * place that refuses work with {@code OVERLOADED}; what an admitted request causes waits instead.
  */
 final class Ingress {
-    /** The bounds behind the adaptive limits, for stalls in which nothing completes. Forwarded requests count too. */
-    private static final int MAX_REQUESTS = 10_000;
-
-    private static final long MAX_INPUT_BYTES = 64 << 20;
-
-    /** Inputs up to this size have a higher limit, so that a few large requests cannot exclude all others. */
-    private static final int SMALL_INPUT_BYTES = 64 << 10;
-
-    private final class ForwardedRequest extends PendingReplies.Entry {
-        final int inputBytes;
-
-        final Consumer<IngressResponse> onResponse;
-
-        ForwardedRequest(int nodeId, int inputBytes, boolean command, Consumer<IngressResponse> onResponse) {
-            super(nodeId, command);
-
-            this.inputBytes = inputBytes;
-            this.onResponse = onResponse;
-        }
-
-        void respond(IngressResponse response) {
-            countRequest(-1, inputBytes);
-            onResponse.accept(response);
-        }
-
-        @Override
-        protected void fail(String reason) {
-            respond(IngressResponse.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
-        }
-    }
-
     /** A request that another shard has forwarded. */
     private record Forwarded(int senderNodeId, CallMessage.Forward message) {}
 
@@ -72,7 +40,7 @@ final class Ingress {
 
         @Override
         public void respond(Call call, CallOutput output) {
-            countRequest(-1, call.input.length);
+            budget.countRequest(-1, call.input.length);
             long latencyMillis = context.getMonotonicMillis() - startMillis;
             loadMeter.recordRequest(latencyMillis);
             limiter.release(Math.max(0, latencyMillis - call.pausedMillis), call.saturated);
@@ -89,7 +57,7 @@ final class Ingress {
 
         @Override
         public void redirect(Call call, int ownerId) {
-            countRequest(-1, call.input.length);
+            budget.countRequest(-1, call.input.length);
             limiter.cancel();
             if (forwarded != null) {
                 session.send(ownerId, new CallMessage.RedirectedForward(forwarded.senderNodeId, forwarded.message));
@@ -108,8 +76,7 @@ final class Ingress {
     private final Session session;
     private final ShardContext context;
     private final Map<String, ConcurrencyLimiter> limiters = new LinkedHashMap<>();
-    private int requestCount;
-    private long inputBytes;
+    private final RequestBudget budget = new RequestBudget();
     private long windowEndMillis;
 
     Ingress(Session session, ShardContext context) {
@@ -138,13 +105,7 @@ final class Ingress {
     }
 
     void onForwardReply(CallMessage.ForwardReply reply) {
-        if (session.calls.pendingReplies.remove(reply.callId()) instanceof ForwardedRequest request) {
-            request.respond(new IngressResponse(
-                    new CallOutput(reply.outcome(), reply.body()),
-                    reply.requestId(),
-                    reply.epoch(),
-                    reply.underRepair()));
-        }
+        ForwardedRequest.deliverReply(session.calls.pendingReplies, reply);
     }
 
     void onTick(long nowMillis) {
@@ -156,13 +117,10 @@ final class Ingress {
     }
 
     private void accept(IngressRequest request, Consumer<IngressResponse> onResponse, @Nullable Forwarded forwarded) {
-        ShardInfo owner;
+        ShardInfo owner = Objects.requireNonNull(context.topology.findOwner(context.info.service(), request.key()));
         HandlerInfo handler;
         try {
-            owner = OutgoingCalls.findOwner(
-                    context, context.info.service(), request.key(), request.handler(), request.input());
-            context.options.limits().checkName("principal", request.principal());
-            handler = findPublicHandler(request.handler());
+            handler = request.validate(context.info.service(), context.code, context.options.limits());
         } catch (StepException error) {
             onResponse.accept(new IngressResponse(error.toOutput(), Ids.NONE, 0, false));
             return;
@@ -170,7 +128,7 @@ final class Ingress {
         if (session.isDraining()) {
             onResponse.accept(
                     IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
-        } else if (requestCount >= MAX_REQUESTS || inputBytes >= getInputLimit(request)) {
+        } else if (!budget.hasCapacity(request.input().length)) {
             refuse(onResponse, "too many requests in progress");
         } else if (owner.id() == context.info.id() || forwarded != null) {
             // The sender's layout may be newer than this shard's. If it is older, admission redirects the request.
@@ -180,34 +138,15 @@ final class Ingress {
         }
     }
 
-    private static long getInputLimit(IngressRequest request) {
-        return request.input().length <= SMALL_INPUT_BYTES ? MAX_INPUT_BYTES + MAX_INPUT_BYTES / 4 : MAX_INPUT_BYTES;
-    }
-
     private void forward(IngressRequest request, int ownerId, Consumer<IngressResponse> onResponse) {
         context.count(Counter.REQUESTS_FORWARDED);
-        countRequest(1, request.input().length);
-        boolean command = !findPublicHandler(request.handler()).query();
-        var entry = new ForwardedRequest(ownerId, request.input().length, command, onResponse);
-        long callId = session.calls.pendingReplies.add(entry);
-        session.calls.pendingReplies.send(
-                entry,
-                new CallMessage.Forward(
-                        callId,
-                        request.key(),
-                        request.handler(),
-                        request.principal(),
-                        request.traceId(),
-                        request.input()));
-    }
-
-    private HandlerInfo findPublicHandler(String name) {
-        HandlerInfo handler = context.code.findHandler(name);
-        if (handler == null || !handler.exposed()) {
-            throw new StepException(
-                    Outcome.INVALID_REQUEST, "service " + context.info.service() + " has no public handler " + name);
-        }
-        return handler;
+        budget.countRequest(1, request.input().length);
+        boolean command = !request.validate(context.info.service(), context.code, context.options.limits())
+                .query();
+        session.calls.pendingReplies.start(new ForwardedRequest(ownerId, request, command, response -> {
+            budget.countRequest(-1, request.input().length);
+            onResponse.accept(response);
+        }));
     }
 
     private void admit(
@@ -224,7 +163,7 @@ final class Ingress {
             refuse(onResponse, "more requests than it can complete in time");
         } else {
             context.count(Counter.REQUESTS_ADMITTED);
-            countRequest(1, request.input().length);
+            budget.countRequest(1, request.input().length);
             RequestInfo info = new RequestInfo(Ids.NONE, Ids.NONE, request.principal(), request.traceId());
             Client client = new Client(limiter, onResponse, forwarded);
             session.calls.runner.startRoot(new Call(
@@ -242,10 +181,5 @@ final class Ingress {
     private void refuse(Consumer<IngressResponse> onResponse, String reason) {
         context.count(Counter.REQUESTS_OVERLOADED);
         onResponse.accept(IngressResponse.createFailure(Outcome.OVERLOADED, context.info.getName() + " has " + reason));
-    }
-
-    private void countRequest(int change, int bytes) {
-        requestCount += change;
-        inputBytes += (long) change * bytes;
     }
 }

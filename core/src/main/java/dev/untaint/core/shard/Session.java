@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
@@ -75,7 +76,7 @@ final class Session extends SessionScope {
         // An id from the future could escape a selector that ends now, so the shard lets the clock catch up.
         notBeforeMillis = context.getMonotonicMillis()
                 + Math.clamp(
-                        context.ids.getLastMillis() - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS);
+                        context.ids.getLastMillis() - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS + Leases.MAX_EXTENSION_MILLIS);
         stream.open(opened.writerEpoch(), opened.endPosition());
         recovery.start(opened.endPosition());
     }
@@ -156,10 +157,11 @@ final class Session extends SessionScope {
         if (nowMillis >= deadlineCheckMillis) {
             deadlineCheckMillis = nowMillis + DEADLINE_CHECK_MILLIS;
             calls.runner.checkDeadlines(nowMillis);
-            calls.pendingReplies.checkDeadlines(nowMillis);
+
             calls.incomingCalls.repeatConfirmRequests();
         }
         calls.admission.retryParkedCalls();
+        calls.pendingReplies.onTick(nowMillis);
         ingress.onTick(nowMillis);
         recovery.onTick(nowMillis);
         calls.queryBuffer.onTick(nowMillis);
@@ -190,6 +192,7 @@ final class Session extends SessionScope {
             case CallMessage.KeepAlive(long callId) -> calls.pendingReplies.keepAlive(callId);
             case CallMessage.Probe _ -> send(senderNodeId, new CallMessage.ProbeReply());
             case CallMessage.ProbeReply _ -> calls.pendingReplies.onProbeReply(senderNodeId);
+            case CallMessage.Refused refused -> calls.pendingReplies.onRefused(senderNodeId, refused);
             case CallMessage.LinkSync sync -> calls.incomingLinks.onSync(senderNodeId, sync);
             case CallMessage.LinkState state -> calls.outgoingLinks.onLinkState(senderNodeId, state);
             case CallMessage.LinkInvoke(long linkId, var invoke) ->
@@ -207,6 +210,11 @@ final class Session extends SessionScope {
     void drain() {
         calls.stop.start();
         draining = true;
+    }
+
+    /** Like {@link #drain}, but it can be reverted, and only running requests may make further calls. */
+    void setQuiescing(boolean quiescing) {
+        draining = quiescing;
     }
 
     /** Fails everything in progress. The session then fails each new call at once. */

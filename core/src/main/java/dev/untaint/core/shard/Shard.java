@@ -3,7 +3,6 @@ package dev.untaint.core.shard;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.LayoutChange;
-import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -13,6 +12,7 @@ import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.call.GracefulStop;
 import dev.untaint.core.shard.call.IncomingLinks;
 import dev.untaint.core.shard.call.PendingReplies;
@@ -21,6 +21,7 @@ import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ReceiptKeeper;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.shard.stream.Standby;
 import dev.untaint.core.shard.stream.StoreWriter;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.store.FailedStoreException;
@@ -43,6 +44,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * OPENING -> OPEN -> OPENING ...
+ * OPENING <-> STANDBY                           while another process has the stream
+ * OPEN -> RELEASING -> STANDBY                  a handover
  * OPEN -> DRAINING -> RELEASING -> STOPPED      any of them -> STOPPED
  * </pre>
  */
@@ -58,8 +61,10 @@ public final class Shard {
     private static final int OPEN_ATTEMPTS_BEFORE_LAYOUT_REQUEST = 25;
 
     private static final long RELEASE_TIMEOUT_MILLIS = 2_000;
+    private static final long PENDING_TIMEOUT_MILLIS = 3_000;
 
     private enum Phase {
+        STANDBY,
         OPENING,
         OPEN,
         DRAINING,
@@ -70,17 +75,23 @@ public final class Shard {
     private final ShardContext context;
     private final StoreWriter storeWriter;
     private final FeedStore feedStore;
-    private final IncomingLinks incomingLinks;
+
     private final ReceiptKeeper receipts;
     private final long processId;
 
+    private IncomingLinks incomingLinks;
     private Session session;
+    /** Present in the phase STANDBY. */
+    private @Nullable Standby standby;
+
+    private boolean preferred;
+    private boolean handedOver;
     private Phase phase = Phase.OPENING;
     private long phaseDeadlineMillis = Long.MIN_VALUE;
     private long openSequence = 1;
     private long lastWriterEpoch = -1;
     private int openAttemptCount;
-    private long standbyUntilMillis = Long.MIN_VALUE;
+    private long pendingUntilMillis = Long.MIN_VALUE;
     private @Nullable Runnable onStopped;
 
     /** Creates a shard that has no disk for feeds. */
@@ -117,6 +128,12 @@ public final class Shard {
     public void start() {
         context.events.execute(() -> receipts.loadReceipt(this::requestStream));
         context.events.execute(this::onTick);
+    }
+
+    /** Starts to follow the stream, and opens it when the group offers it. Call it once, in place of {@link #start}. */
+    public void startAsStandby() {
+        enterStandby();
+        start();
     }
 
     public void onMessage(int senderNodeId, Message message) {
@@ -160,6 +177,24 @@ public final class Shard {
         });
     }
 
+    /** Reports that another process has taken the shard {@code shardId}. */
+    public void onOwnerChanged(int shardId) {
+        if (shardId != context.info.id()) {
+            context.events.execute(() -> {
+                session.calls.pendingReplies.onOwnerChanged(shardId);
+                session.outbox.onDisconnect(shardId);
+                session.calls.outgoingLinks.onDisconnect(shardId);
+            });
+        }
+    }
+
+    /** Reports that the shard {@code shardId} is slow to answer, or has failed. */
+    public void onUnresponsive(int shardId) {
+        if (shardId != context.info.id()) {
+            context.events.execute(() -> session.calls.pendingReplies.onUnresponsive(shardId));
+        }
+    }
+
     /** Runs or forwards a client's request. {@code onResponse} is called once, possibly before this returns. */
     public void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {
         context.events.execute(() -> session.ingress.submit(request, onResponse));
@@ -172,7 +207,88 @@ public final class Shard {
     public boolean isServing() {
         long now = context.getMonotonicMillis();
         return session.isDispatching(now)
-                || (now < standbyUntilMillis && context.topology.findShard(context.info.id()) == null);
+                || (now < pendingUntilMillis && context.topology.findShard(context.info.id()) == null);
+    }
+
+    /** Returns whether a new call of {@code request} would start without waiting for a lease or a recovery. */
+    public boolean acceptsCall(RequestInfo request) {
+        return isServing() || (isFinishingCalls() && !session.calls.stop.refusesCall(request));
+    }
+
+    /** Returns whether the shard still runs steps, but only so that it can release its stream. */
+    public boolean isFinishingCalls() {
+        return session.isDraining() && session.isServing(context.getMonotonicMillis());
+    }
+
+    /** Returns why calls should fail instead of waiting for this process, or an empty string. It follows the shard's name. */
+    public String getOutageReason() {
+        if (!context.groupStopReason.isEmpty()) {
+            return "is not serving: " + context.groupStopReason;
+        }
+        return (phase == Phase.OPENING || phase == Phase.OPEN)
+                        && session.isOutOfService(context.getMonotonicMillis())
+                        && !isServing()
+                ? "is not serving"
+                : "";
+    }
+
+    public boolean isOwner() {
+        return phase == Phase.OPEN;
+    }
+
+    /** Returns 0 unless the present session has opened the stream. */
+    public long getWriterEpoch() {
+        return session.stream.getWriterEpoch();
+    }
+
+    public boolean isStandby() {
+        return standby != null;
+    }
+
+    public boolean isCurrentStandby() {
+        return standby != null && standby.isCurrent();
+    }
+
+    /** See {@link Standby#isConfirmed}. */
+    public boolean isFollowing() {
+        return standby != null && standby.isConfirmed();
+    }
+
+    /** Sets whether the group should prefer this standby to others. */
+    public void setPreferred(boolean preferred) {
+        this.preferred = preferred;
+    }
+
+    /** See {@link Standby#prepareTakeover}. */
+    public boolean prepareTakeover() {
+        return standby != null && standby.prepareTakeover();
+    }
+
+    /** A quiescing shard starts no requests, deliveries or effects, so that it becomes idle. */
+    public void setQuiescing(boolean quiescing) {
+        if (phase == Phase.OPEN) {
+            session.setQuiescing(quiescing);
+        }
+    }
+
+    public boolean isQuiescing() {
+        return phase == Phase.OPEN && session.isDraining();
+    }
+
+    /** Releases the stream of a quiescing shard, which becomes a standby. Returns false if it still has running work. */
+    public boolean releaseIfIdle() {
+        if (!isQuiescing() || !session.calls.stop.isIdle()) {
+            return false;
+        }
+        handedOver = true;
+        context.count(Counter.HANDOVERS);
+        context.events.execute(() -> releaseStream("has moved"));
+        return true;
+    }
+
+    /** Returns whether the last ownership ended with {@link #releaseIfIdle}. */
+    public boolean wasHandedOver() {
+        return handedOver;
     }
 
     /**
@@ -182,7 +298,7 @@ public final class Shard {
     public void stop(Runnable onStopped) {
         context.events.execute(() -> {
             this.onStopped = onStopped;
-            if (phase == Phase.OPENING) {
+            if (phase == Phase.OPENING || phase == Phase.STANDBY) {
                 finishStop();
             } else if (phase == Phase.OPEN) {
                 session.drain();
@@ -225,7 +341,11 @@ public final class Shard {
         }
         context.schedule(TICK_MILLIS, this::onTick);
         long now = context.getMonotonicMillis();
-        session.onTick(now);
+        if (standby != null) {
+            standby.onTick(now, preferred);
+        } else {
+            session.onTick(now);
+        }
         storeWriter.onTick(now);
         if (phase == Phase.OPEN) {
             receipts.onTick(now);
@@ -236,17 +356,22 @@ public final class Shard {
         } else if (phase == Phase.DRAINING) {
             continueDrain(now);
         } else if (phase == Phase.RELEASING && (expired || (incomingLinks.close(now) && session.stream.isReleased()))) {
-            finishStop();
+            restartSession("has moved");
         }
     }
 
     private void continueDrain(long nowMillis) {
         if (session.calls.stop.advance(nowMillis)) {
-            session.close("is stopping");
-            session.calls.queryBuffer.flush();
-            session.stream.release();
-            enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
+            releaseStream("is stopping");
         }
+    }
+
+    private void releaseStream(String reason) {
+        session.close(reason);
+        session.calls.queryBuffer.flush();
+        incomingLinks.close(context.getMonotonicMillis());
+        session.stream.release();
+        enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
     }
 
     private void onGroupMessage(int senderNodeId, StreamMessage.FromGroup message) {
@@ -266,12 +391,26 @@ public final class Shard {
             case StreamMessage.StreamPending pending
             when phase == Phase.OPENING -> {
                 context.group.followLeader(senderNodeId, pending.term());
-                standbyUntilMillis = context.getMonotonicMillis() + Leases.DURATION_MILLIS;
+                pendingUntilMillis = context.getMonotonicMillis() + PENDING_TIMEOUT_MILLIS;
                 if (pending.canPrefetch() && !receipts.prepareForPrefetch(pending.copyId())) {
                     restartSession("fetches a new copy of its stream");
                 }
                 session.standBy(pending.canPrefetch());
             }
+            case StreamMessage.StreamTaken taken
+            when phase == Phase.OPENING && taken.processId() == processId && taken.openSequence() == openSequence -> {
+                phase = Phase.STANDBY;
+                restartSession("has moved");
+            }
+            case StreamMessage.StreamOffered _
+            when phase == Phase.STANDBY -> {
+                LOG.info("This process takes over {}", context.info.getName());
+                context.count(Counter.TAKEOVERS);
+                phase = Phase.OPENING;
+                restartSession("takes over");
+            }
+            case StreamMessage.Followed followed when standby != null -> onFollowed(standby, senderNodeId, followed);
+            case StreamMessage.Fetched fetched when standby != null -> standby.onFetched(fetched);
             case StreamMessage.StreamOpened opened -> onStreamOpened(senderNodeId, opened);
             case StreamMessage.AppendAck ack
             when ack.writerEpoch() == writerEpoch -> {
@@ -297,7 +436,7 @@ public final class Shard {
             when context.group.isLeader(senderNodeId) -> session.stream.onLeaderLost(leaderReplica);
             case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.calls.policy.onMessage(reply);
             case StreamMessage.GroupStopped(String reason)
-            when phase == Phase.OPENING || receipts.isChecking() -> onGroupStopped(reason);
+            when phase == Phase.OPENING || phase == Phase.STANDBY || receipts.isChecking() -> onGroupStopped(reason);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
             case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);
@@ -335,7 +474,7 @@ public final class Shard {
 
     private void requestStream() {
         StreamReceipt receipt = receipts.findReceipt();
-        if (receipt == null || phase == Phase.STOPPED) {
+        if (receipt == null || phase == Phase.STOPPED || phase == Phase.STANDBY) {
             return;
         }
         // The leader stays silent while another process has a lease, so silence cannot tell the shard who leads.
@@ -355,8 +494,15 @@ public final class Shard {
             LOG.error("{} cannot serve: {}", context.info.getName(), reason);
         }
         context.groupStopReason = reason;
-        if (phase != Phase.OPENING) {
+        if (phase != Phase.OPENING && phase != Phase.STANDBY) {
             restartSession("is not serving: " + reason);
+        }
+    }
+
+    private void onFollowed(Standby follower, int senderNodeId, StreamMessage.Followed followed) {
+        boolean wasStopped = !context.groupStopReason.isEmpty();
+        if (!follower.onFollowed(senderNodeId, followed) || wasStopped) {
+            restartSession("follows another history");
         }
     }
 
@@ -400,15 +546,29 @@ public final class Shard {
         try {
             session.close(reason);
         } finally {
-            session = new Session(context, storeWriter, this.feedStore, incomingLinks, this::rebuildStore);
+            if (phase == Phase.RELEASING) {
+                incomingLinks = new IncomingLinks(context);
+            }
+            session = new Session(context, storeWriter, feedStore, incomingLinks, this::rebuildStore);
+            standby = null;
             openSequence++;
+            if (phase == Phase.STANDBY || phase == Phase.RELEASING) {
+                enterStandby();
+            }
             requestStream();
         }
+    }
+
+    private void enterStandby() {
+        phase = Phase.STANDBY;
+        pendingUntilMillis = Long.MIN_VALUE;
+        standby = new Standby(context, receipts, session.recovery);
     }
 
     private void finishStop() {
         if (phase != Phase.STOPPED) {
             phase = Phase.STOPPED;
+            standby = null;
             session.close("has stopped");
             receipts.saveIfChanged();
             storeWriter.stop(Objects.requireNonNull(onStopped));

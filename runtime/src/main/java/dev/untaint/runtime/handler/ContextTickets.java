@@ -5,7 +5,6 @@ import dev.untaint.api.HttpCall;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.core.cluster.Environment;
-import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -30,34 +29,34 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of the context header on one shard. The header is {@code SHARD_ID.TICKET}: a random ticket that is valid
- * only while a handler of that shard waits for its HTTP call. So no client can forge a context or replay one.
+ * Both ends of the context header in one process. The header is {@code NODE_ID.TICKET}: a random ticket that is valid
+ * only while a handler of that node waits for its HTTP call. So no client can forge a context or replay one.
  *
  * <p>{@link #exchange} runs on a handler's thread, and the other methods on the event loop.
  */
 public final class ContextTickets {
     public static final String HEADER = "Untaint-Context";
 
-    private static final Pattern HEADER_VALUE = Pattern.compile("([0-9]{1,4})\\.([0-9a-f-]{36})");
+    private static final Pattern HEADER_VALUE = Pattern.compile("([0-9]{1,6})\\.([0-9a-f-]{36})");
 
     private static final long RETRY_MILLIS = 500;
 
-    private record PendingJoin(int shardId, Consumer<CallOutput> callback) {}
+    private record PendingJoin(int nodeId, Consumer<CallOutput> callback) {}
 
     private final FailureLog failures = new FailureLog();
-    private final int shardId;
+    private final int nodeId;
     private final Executor loop;
     private final Environment environment;
-    private final IntFunction<@Nullable ShardInfo> findShard;
+    private final IntFunction<@Nullable String> findService;
     private final Map<String, HttpExchange<?>> exchanges = new ConcurrentHashMap<>();
     private final Map<Long, PendingJoin> pendingJoins = new HashMap<>();
 
     public ContextTickets(
-            int shardId, Executor loop, Environment environment, IntFunction<@Nullable ShardInfo> findShard) {
-        this.shardId = shardId;
+            int nodeId, Executor loop, Environment environment, IntFunction<@Nullable String> findService) {
+        this.nodeId = nodeId;
         this.loop = loop;
         this.environment = environment;
-        this.findShard = findShard;
+        this.findService = findService;
     }
 
     /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
@@ -78,7 +77,7 @@ public final class ContextTickets {
 
     private <T> T exchangeOnce(HandlerThread thread, TraceId traceId, HttpCall<T> call, boolean child) {
         UUID ticket = UUID.randomUUID();
-        Map<String, String> headers = new TreeMap<>(Map.of(HEADER, shardId + "." + ticket));
+        Map<String, String> headers = new TreeMap<>(Map.of(HEADER, nodeId + "." + ticket));
         if (!traceId.equals(TraceId.NONE)) {
             long spanId = ThreadLocalRandom.current().nextLong() | 1;
             headers.put("traceparent", "00-" + traceId + "-" + HexFormat.of().toHexDigits(spanId) + "-01");
@@ -96,26 +95,26 @@ public final class ContextTickets {
     /** Runs {@code target}, a handler of this shard's service, within the request that sent {@code header}. */
     public void join(String header, CallTarget target, Consumer<CallOutput> callback) {
         Matcher parts = HEADER_VALUE.matcher(header);
-        ShardInfo caller = parts.matches() ? findShard.apply(Integer.parseInt(parts.group(1))) : null;
-        if (caller == null) {
+        int callerId = parts.matches() ? Integer.parseInt(parts.group(1)) : -1;
+        if (findService.apply(callerId) == null) {
             throw new InvalidRequestException("the header " + HEADER + " is malformed");
         }
         long joinId = environment.random().nextLong();
-        pendingJoins.put(joinId, new PendingJoin(caller.id(), callback));
+        pendingJoins.put(joinId, new PendingJoin(callerId, callback));
         environment
                 .clock()
                 .schedule(
                         TimeUnit.SECONDS.toMillis(HttpExchange.TIMEOUT_SECONDS),
                         () -> completeJoin(
-                                caller.id(),
+                                callerId,
                                 joinId,
                                 CallOutput.createFailure(
                                         Outcome.ofInterruption(!target.queryHandler()),
-                                        caller.getName() + " did not answer in time")));
+                                        "node " + callerId + " did not answer in time")));
         environment
                 .network()
                 .send(
-                        caller.id(),
+                        callerId,
                         new ContextMessage.Join(
                                 joinId,
                                 parts.group(2),
@@ -138,20 +137,19 @@ public final class ContextTickets {
                 .network()
                 .send(senderNodeId, new ContextMessage.JoinReply(join.joinId(), output.outcome(), output.body()));
         HttpExchange<?> exchange = exchanges.get(join.ticket());
-        ShardInfo sender = findShard.apply(senderNodeId);
-        if (exchange == null || sender == null) {
+        String service = findService.apply(senderNodeId);
+        if (exchange == null || service == null) {
             reply.accept(CallOutput.createFailure(
                     Outcome.INVALID_REQUEST, "the header " + HEADER + " names no running request"));
         } else {
             exchange.addJoin(new HttpExchange.Join(
-                    new CallTarget(sender.service(), join.key(), join.handler(), join.queryHandler(), join.input()),
-                    reply));
+                    new CallTarget(service, join.key(), join.handler(), join.queryHandler(), join.input()), reply));
         }
     }
 
     private void completeJoin(int senderNodeId, long joinId, CallOutput output) {
         PendingJoin pending = pendingJoins.get(joinId);
-        if (pending != null && pending.shardId == senderNodeId) {
+        if (pending != null && pending.nodeId == senderNodeId) {
             pendingJoins.remove(joinId);
             pending.callback.accept(output);
         }

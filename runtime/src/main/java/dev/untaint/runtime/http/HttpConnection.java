@@ -222,6 +222,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void writeResponse(HttpRequest head, FullHttpResponse finished) {
         FullHttpResponse response =
                 head.method().equals(HttpMethod.HEAD) ? finished.replace(Unpooled.EMPTY_BUFFER) : finished;
+        lastRequestSeen |= server.isStopping();
         boolean isLast = lastRequestSeen && exchanges.isEmpty();
         if (isLast || !head.protocolVersion().isKeepAliveDefault()) {
             HttpUtil.setKeepAlive(response.headers(), isLast ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, !isLast);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class HttpServer implements AutoCloseable {
+    private static final long ACTIVE_CLIENT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int TICKS_PER_IDLE_TIMEOUT = 10;
     private static final int RESERVED_CONNECTIONS_DIVISOR = 16;
     private static final WriteBufferWaterMark WRITE_BUFFER =
@@ -40,6 +42,8 @@ public final class HttpServer implements AutoCloseable {
     private final TurnLimiter turnLimiter;
     private final Channel listener;
     private final Future<?> ticker;
+    private volatile boolean stopping;
+    private long lastCallNanos = System.nanoTime() - ACTIVE_CLIENT_NANOS;
 
     /**
      * Starts to listen, with plain HTTP if {@code tls} is null.
@@ -67,6 +71,22 @@ public final class HttpServer implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Stops listening, and lets each further response close its connection, so that clients move to other servers. */
+    public void stopAccepting() {
+        listener.close().syncUninterruptibly();
+        stopping = true;
+    }
+
+    /** Returns whether closing the connections now could lose a request. Only for the loop. */
+    public boolean hasActiveClients() {
+        return connections.size() > waitingConnections.size()
+                || (!connections.isEmpty() && System.nanoTime() - lastCallNanos < ACTIVE_CLIENT_NANOS);
+    }
+
+    boolean isStopping() {
+        return stopping;
     }
 
     /** Stops listening, flushes the finished responses and closes every connection. */
@@ -106,6 +126,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     void markWaiting(HttpConnection connection) {
+        lastCallNanos = System.nanoTime();
         waitingConnections.addLast(connection);
     }
 

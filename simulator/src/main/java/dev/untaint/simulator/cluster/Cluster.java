@@ -14,6 +14,7 @@ import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.shard.Shard;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.simulator.environment.Checkpoint;
 import dev.untaint.simulator.environment.EventQueue;
@@ -175,6 +176,17 @@ public final class Cluster {
     public List<ShardNode> getShardNodes(String service) {
         return shardNodes.stream()
                 .filter(node -> node.getInfo().service().equals(service))
+                .toList();
+    }
+
+    /** Returns the processes that would start a step of the shard now, were they not paused. */
+    public List<ShardNode.Instance> listServingInstances(ShardInfo info) {
+        return getShardNodes(info.service()).stream()
+                .flatMap(node -> node.getInstances().stream())
+                .filter(instance -> !instance.process().isCrashed()
+                        && instance.host().findShard(info.id()) instanceof Shard shard
+                        && shard.isOwner()
+                        && (shard.isServing() || shard.isFinishingCalls()))
                 .toList();
     }
 

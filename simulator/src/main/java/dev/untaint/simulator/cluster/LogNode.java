@@ -6,6 +6,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.Message;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.MachineClock;
 import dev.untaint.simulator.environment.Replica;
@@ -30,12 +31,16 @@ public final class LogNode implements Node {
             @Nullable Replica<Coordinator> metadata) {
 
         void onMessage(Envelope envelope) {
-            if (envelope.message() instanceof ControlMessage.TimeSample sample) {
-                context.clusterClock().onSample(envelope.sender(), sample);
-            } else if (Coordinator.isReceiver(envelope.message())) {
-                Objects.requireNonNull(metadata).getStateMachine().onMessage(envelope.sender(), envelope.message());
+            context.shardAddresses().deliverMessage(envelope.sender(), envelope.toSentMessage(), this::dispatchMessage);
+        }
+
+        private void dispatchMessage(int senderId, Message message) {
+            if (message instanceof ControlMessage.TimeSample sample) {
+                context.clusterClock().onSample(senderId, sample);
+            } else if (Coordinator.isReceiver(message)) {
+                Objects.requireNonNull(metadata).getStateMachine().onMessage(senderId, message);
             } else {
-                group.getStateMachine().onMessage(envelope.sender(), envelope.message());
+                group.getStateMachine().onMessage(senderId, message);
             }
         }
     }

@@ -1,25 +1,39 @@
 package dev.untaint.simulator.cluster;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.host.ShardHost;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.MachineClock;
+import dev.untaint.simulator.environment.SimulatedDisk;
 import dev.untaint.simulator.environment.SimulatedNetwork;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import dev.untaint.simulator.environment.SimulatedStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
-/** A service shard. A replacement can start while the previous process still runs and takes requests. */
+/** The home machine of a shard. A replacement can start while the previous process still runs and takes requests. */
 public final class ShardNode implements Node {
     private final Cluster cluster;
     private final ShardInfo info;
     private final MachineClock clock;
     private final List<Instance> instances = new ArrayList<>();
 
-    /** One process of the shard. */
-    public record Instance(SimulatedProcess process, Shard shard, SimulatedStore store) {}
+    /** One process of the machine. */
+    public record Instance(int nodeId, SimulatedProcess process, ShardHost host, SimulatedDisk disk) {
+        /** Returns the home shard, which a process hosts unless it is drained. */
+        public Shard shard() {
+            return Objects.requireNonNull(host.findShard(nodeId));
+        }
+
+        /** Returns the store of the home shard. */
+        public SimulatedStore store() {
+            return disk.getStore(nodeId);
+        }
+    }
 
     ShardNode(Cluster cluster, ShardInfo info) {
         this.cluster = cluster;
@@ -30,23 +44,35 @@ public final class ShardNode implements Node {
 
     /** Starts a process with an empty disk, whether or not the previous one has ended. */
     public void startReplacement() {
-        startInstance(new SimulatedStore(cluster.getEvents()));
+        startInstance(new SimulatedDisk(cluster.getEvents()));
     }
 
-    private void startInstance(SimulatedStore store) {
+    private void startInstance(SimulatedDisk disk) {
         SimulatedProcess process = new SimulatedProcess(cluster.getEvents(), clock);
-        Shard shard = new Shard(
-                info,
+        var self = new Member(
+                info.id(),
+                info.getName(),
+                info.service(),
+                info.getName(),
+                1,
+                "",
+                info.getName(),
+                1,
+                Member.State.ACTIVE);
+        ShardHost host = new ShardHost(
+                self,
                 cluster.getTopology(),
                 cluster.getOptions().shardOptions(),
                 cluster.getNetwork().createEnvironment(info.id(), process),
-                store,
-                cluster.createServiceCode(process));
-        Consumer<Envelope> onMessage = envelope -> shard.onMessage(envelope.sender(), envelope.message());
-        cluster.getNetwork().attach(info.id(), new SimulatedNetwork.Endpoint(process, onMessage, shard::onDisconnect));
+                cluster.createServiceCode(process),
+                disk,
+                _ -> {});
+        host.addHomeShard(info, disk.openStores(info.id()));
+        Consumer<Envelope> onMessage = envelope -> host.onMessage(envelope.sender(), envelope.toSentMessage());
+        cluster.getNetwork().attach(info.id(), new SimulatedNetwork.Endpoint(process, onMessage, host::onDisconnect));
         instances.removeIf(instance -> instance.process().isCrashed());
-        instances.add(new Instance(process, shard, store));
-        process.executeAfter(0, shard::start);
+        instances.add(new Instance(info.id(), process, host, disk));
+        process.executeAfter(0, host::start);
     }
 
     public ShardInfo getInfo() {
@@ -80,9 +106,9 @@ public final class ShardNode implements Node {
     @Override
     public void restart(SimulatedStore.Recovery recovery) {
         if (getProcess().isCrashed()) {
-            SimulatedStore store = getNewestInstance().store();
-            store.recover(recovery);
-            startInstance(store);
+            SimulatedDisk disk = getNewestInstance().disk();
+            disk.recover(recovery);
+            startInstance(disk);
         }
     }
 }

@@ -127,7 +127,7 @@ public final class SimulatedNetwork {
         if (envelope.message() instanceof CallMessage) {
             lastCallArrivalMicros = Math.max(lastCallArrivalMicros, events.getMicros() + delayMicros);
         }
-        byte[] bytes = Message.CODEC.encode(envelope.message());
+        byte[] bytes = Message.CODEC.encode(envelope.toSentMessage());
         events.schedule(delayMicros, () -> {
             Endpoint endpoint = selectEndpoint(envelope.receiver());
             if (endpoint == null) {
@@ -136,7 +136,8 @@ public final class SimulatedNetwork {
             }
             endpoint.process().execute(() -> {
                 logMessage("->", envelope);
-                endpoint.onMessage().accept(envelope.withMessage(Message.CODEC.decode(bytes)));
+                endpoint.onMessage()
+                        .accept(new Envelope(envelope.sender(), envelope.receiver(), Message.CODEC.decode(bytes)));
             });
         });
     }

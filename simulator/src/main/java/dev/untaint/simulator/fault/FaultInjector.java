@@ -334,7 +334,7 @@ public final class FaultInjector {
 
     private void stopGracefully(ShardNode.Instance instance, Runnable onStopped) {
         if (stoppedProcesses.add(instance.process())) {
-            instance.process().executeAfter(0, () -> instance.shard().stop(() -> events.schedule(0, onStopped)));
+            instance.process().executeAfter(0, () -> instance.host().stop(() -> events.schedule(0, onStopped)));
         }
     }
 

@@ -32,7 +32,7 @@ public final class Clients {
         server.process()
                 .executeAfter(
                         0,
-                        () -> server.shard().submit(ingress, response -> {
+                        () -> server.host().submit(ingress, response -> {
                             CallOutput output = response.output();
                             List<ExecutedStep> steps = output.outcome() == Outcome.OK
                                     ? registry.decode(output.body()).steps()

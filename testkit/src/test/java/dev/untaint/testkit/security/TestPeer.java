@@ -4,7 +4,9 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.StreamMessage;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -80,7 +82,15 @@ final class TestPeer implements AutoCloseable {
     }
 
     Message receiveMessage() throws IOException {
-        return Message.CODEC.decode(readFrame(MESSAGE));
+        while (true) {
+            Message message = Message.CODEC.decode(readFrame(MESSAGE));
+            if (!(message instanceof Routed routed)) {
+                return message;
+            } else if (!(routed.body() instanceof CallMessage.Probe)) {
+                return routed.body();
+            }
+            sendMessage(new Routed(routed.receiverId(), routed.senderId(), 0, new CallMessage.ProbeReply()));
+        }
     }
 
     /** Skips messages of other types. */

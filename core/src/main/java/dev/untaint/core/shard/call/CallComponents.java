@@ -49,7 +49,12 @@ public final class CallComponents {
         admission = new Admission(this);
         runner = new CallRunner(this);
         confirmations = new Confirmations(this);
-        pendingReplies = new PendingReplies(session, context);
+        pendingReplies = new PendingReplies(
+                context.environment.clock(),
+                context.options.timeoutMillis(),
+                context::createMessageId,
+                session::send,
+                () -> context.topology);
         outgoingCalls = new OutgoingCalls(this);
         incomingCalls = new IncomingCalls(this);
         queryBuffer = new QueryBuffer(this);

@@ -69,9 +69,10 @@ public final class GracefulStop {
     }
 
     /** Returns whether a new call of {@code request} must not start, since no stopping shard waits for it. */
-    boolean refusesCall(RequestInfo request) {
-        if (!started
-                || (request.parentId() == Ids.NONE
+    public boolean refusesCall(RequestInfo request) {
+        if (!session.isDraining()
+                || (started
+                        && request.parentId() == Ids.NONE
                         && context.getMonotonicMillis() < startMillis + CLIENT_GRACE_MILLIS)) {
             return false;
         }
@@ -92,10 +93,17 @@ public final class GracefulStop {
         if (requestIds.length > 0 || !announcements.isEmpty()) {
             return elapsedMillis >= MAX_MILLIS || nowMillis - progressMillis >= WAIT_TIMEOUT_MILLIS;
         }
-        if (parts.runner.getCallCount() == 0 && parts.pendingReplies.isEmpty() && !parts.effects.hasRunningAttempts()) {
+        if (isIdle()) {
             return elapsedMillis >= MIN_MILLIS;
         }
         return elapsedMillis >= (serving ? WAIT_TIMEOUT_MILLIS : CLIENT_GRACE_MILLIS);
+    }
+
+    /** Returns whether closing the session would interrupt nothing. */
+    public boolean isIdle() {
+        return parts.runner.getCallCount() == 0
+                && parts.pendingReplies.isEmpty()
+                && !parts.effects.hasRunningAttempts();
     }
 
     private long[] listChildRequestIds() {

@@ -60,20 +60,34 @@ public final class OutgoingCalls {
     private final class Callee extends PendingReplies.Entry {
         final Join join;
         final int index;
-
-        long callId;
+        final CallTarget target;
+        final String path;
+        final int callBudget;
         /** Differs from {@code nodeId} after a redirect. */
         int ownerNodeId;
 
         boolean replied;
         boolean confirmed;
 
-        Callee(int nodeId, Join join, int index, boolean command) {
-            super(nodeId, command);
+        Callee(int nodeId, Join join, int index, CallTarget target, String path, int callBudget) {
+            super(nodeId, !target.queryHandler(), join.caller.query);
+            this.target = target;
+            this.path = path;
+            this.callBudget = callBudget;
             this.join = join;
             this.index = index;
 
             ownerNodeId = nodeId;
+        }
+
+        @Override
+        protected CallMessage createMessage(long attemptCallId) {
+            return join.createInvoke(attemptCallId, target, path, callBudget);
+        }
+
+        @Override
+        protected boolean hasReply() {
+            return replied || confirmed;
         }
 
         @Override
@@ -188,9 +202,8 @@ public final class OutgoingCalls {
             parts.outgoingLinks.start(new ChildCallee(join, index, target, path, callBudget));
             return;
         }
-        Callee callee = new Callee(nodeId, join, index, !target.queryHandler());
-        callee.callId = parts.pendingReplies.add(callee);
-        parts.pendingReplies.send(callee, join.createInvoke(callee.callId, target, path, callBudget));
+        Callee callee = new Callee(nodeId, join, index, target, path, callBudget);
+        parts.pendingReplies.start(callee);
         if (!join.callerConfirmed && !target.queryHandler()) {
             confirmWhenDurable(callee);
         }
@@ -242,6 +255,9 @@ public final class OutgoingCalls {
         } else {
             callee.join.unconfirmedCount++;
         }
+        Call caller = callee.join.caller;
+        caller.pausedMillis = Math.max(
+                caller.pausedMillis, callee.join.pausedMillisBefore + callee.heldMillis + reply.pausedMillis());
         acceptReply(callee.join, callee.index, callee.command, reply);
     }
 

@@ -25,6 +25,8 @@ public enum Counter {
     CACHE_MISSES,
     QUEUE_ENTRIES_SPILLED,
     STREAM_OPENS,
+    TAKEOVERS,
+    HANDOVERS,
     STORES_SET_ASIDE,
     STORE_WIPES
 }

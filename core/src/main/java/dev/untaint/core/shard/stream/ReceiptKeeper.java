@@ -31,6 +31,7 @@ public final class ReceiptKeeper {
     private long sequence;
     private long timeMillis;
     private long savedSequence;
+    private long savedPosition;
     private long saveMillis = Long.MIN_VALUE;
     private long checkMillis;
     private long prefetchedCopyId;
@@ -64,12 +65,7 @@ public final class ReceiptKeeper {
     /** Starts the receipt of the new branch. Returns false if the store is of another history, and is set aside. */
     public boolean startBranch(StreamMessage.StreamOpened opened) {
         Lineage lineage = opened.lineage();
-        // Without a receipt a store proves nothing, so it is trusted only if no earlier owner can have written one.
-        boolean isFirstOwner = lineage.getPreviousBranch().equals(Branch.INITIAL);
-        boolean isValid = mark != null
-                && ((mark.branch().equals(Branch.INITIAL) && !isFirstOwner)
-                        ? position == 0
-                        : lineage.contains(mark.withPosition(position), opened.endPosition()));
+        boolean isValid = isPrefixOf(lineage, opened.endPosition());
         if (!isValid || storeObsolete) {
             setStoreAside();
         }
@@ -77,6 +73,44 @@ public final class ReceiptKeeper {
         recordContact();
         saveReceipt(true);
         return isValid;
+    }
+
+    /** Moves a standby's receipt to the end of the stream. Returns false if the store is of another history, and is set aside. */
+    boolean followBranch(StreamMessage.Followed followed, boolean firstInSession) {
+        Lineage lineage = followed.lineage();
+        boolean isValid = isPrefixOf(lineage, followed.endPosition());
+        if (!isValid || storeObsolete) {
+            setStoreAside();
+        }
+        recordContact();
+        // A failure of the store ends the session, and may have dropped the task that saves the branch.
+        if (!isValid || firstInSession || mark == null || !mark.branch().equals(lineage.getLastBranch())) {
+            setReceipt(new StreamReceipt(
+                    lineage.createMark(followed.endPosition()),
+                    0,
+                    Math.max(
+                            followed.clusterTimeMillis(),
+                            lineage.getLastBranch().startMillis())));
+            saveReceipt(true);
+        } else {
+            advancePosition(followed.endPosition());
+            timeMillis = Math.max(timeMillis, followed.clusterTimeMillis());
+        }
+        return isValid;
+    }
+
+    /** The present branch has a durable record at {@code durablePosition}. */
+    void advancePosition(long durablePosition) {
+        position = Math.max(position, durablePosition);
+    }
+
+    private boolean isPrefixOf(Lineage lineage, long endPosition) {
+        // Without a receipt a store proves nothing, so it is trusted only if no earlier owner can have written one.
+        boolean isFirstOwner = lineage.getPreviousBranch().equals(Branch.INITIAL);
+        return mark != null
+                && ((mark.branch().equals(Branch.INITIAL) && !isFirstOwner)
+                        ? position == 0
+                        : lineage.contains(mark.withPosition(position), endPosition));
     }
 
     /**
@@ -104,9 +138,7 @@ public final class ReceiptKeeper {
 
     /** Call it while the stream is open. */
     public void onTick(long nowMillis) {
-        if (nowMillis >= saveMillis && !saving) {
-            saveIfChanged();
-        }
+        savePeriodically(nowMillis);
         StreamReceipt receipt = nowMillis >= checkMillis ? findReceipt() : null;
         if (receipt != null) {
             checkMillis = nowMillis + CHECK_INTERVAL_MILLIS;
@@ -120,8 +152,14 @@ public final class ReceiptKeeper {
         return checking;
     }
 
+    void savePeriodically(long nowMillis) {
+        if (nowMillis >= saveMillis && !saving) {
+            saveIfChanged();
+        }
+    }
+
     public void saveIfChanged() {
-        if (sequence != savedSequence) {
+        if (sequence != savedSequence || position != savedPosition) {
             saveReceipt(false);
         }
     }
@@ -148,6 +186,7 @@ public final class ReceiptKeeper {
         position = mark.position();
         sequence = receipt.sequence();
         savedSequence = sequence;
+        savedPosition = position;
         timeMillis = receipt.timeMillis();
     }
 
@@ -166,6 +205,7 @@ public final class ReceiptKeeper {
         }
         saving = true;
         savedSequence = sequence;
+        savedPosition = position;
         saveMillis = context.getMonotonicMillis() + SAVE_INTERVAL_MILLIS;
         storeWriter.submit(
                 () -> {

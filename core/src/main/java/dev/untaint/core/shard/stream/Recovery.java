@@ -31,6 +31,10 @@ public final class Recovery {
     private long baseTransferId;
 
     private long pageCount;
+    private boolean following;
+    /** While following: the store has reached the end position. */
+    private boolean idle;
+
     private long resendMillis;
     private StreamMessage.@Nullable Fetch fetch;
 
@@ -63,6 +67,25 @@ public final class Recovery {
                 continueAfter(applied);
             }
         }));
+    }
+
+    /** Keeps the store up to {@code streamEndPosition}, which each call may raise, and never reads the state. */
+    void follow(long streamEndPosition) {
+        if (!following) {
+            following = true;
+            start(streamEndPosition);
+            return;
+        }
+        endPosition = streamEndPosition;
+        if (idle) {
+            idle = false;
+            continueAfter(position);
+        }
+    }
+
+    /** Returns a position up to which the store is complete. */
+    long getPosition() {
+        return position;
     }
 
     public long getPageCount() {
@@ -155,6 +178,8 @@ public final class Recovery {
         position = appliedPosition;
         if (position < endPosition) {
             requestPage(null);
+        } else if (following) {
+            idle = true;
         } else {
             session.storeWriter.submit(this::readState, session.guard(session::onRecovered));
         }

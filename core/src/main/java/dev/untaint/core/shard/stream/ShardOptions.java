@@ -26,4 +26,8 @@ public record ShardOptions(
     public long getQueueBytes() {
         return cacheBytes / 4;
     }
+
+    public ShardOptions withFeedMemoryBytes(long bytes) {
+        return new ShardOptions(limits, trackingEnabled, cacheBytes, timeoutMillis, bytes);
+    }
 }

@@ -22,7 +22,10 @@ public final class StreamWriter {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long RESEND_MILLIS = 500;
 
-    private record SentAppend(Append message, RecordBatch batch, long createdMillis) {}
+    /** A lease lasts at least a heartbeat and this many commits. */
+    private static final int COMMITS_PER_LEASE = 5;
+
+    private record SentAppend(Append message, RecordBatch batch, long createdMillis, long previousLatencyMillis) {}
 
     private final SessionScope session;
     private final ShardContext context;
@@ -37,6 +40,11 @@ public final class StreamWriter {
     private long urgentPosition;
     private long backlogBytes;
     private long leaseEndMillis = Long.MIN_VALUE;
+    private long requestedLeaseEndMillis = Long.MIN_VALUE;
+    private long latencyMillis;
+    /** The lesser latency of two consecutive commits, so that one change of leader extends no lease. */
+    private long sustainedLatencyMillis;
+
     private long heartbeatMillis = Long.MIN_VALUE;
     private long resendMillis;
     private boolean leaderChanged;
@@ -202,7 +210,11 @@ public final class StreamWriter {
             RecordBatch batch = sent.batch();
             durablePosition = batch.getLastPosition();
             backlogBytes -= batch.encoded.size();
-            leaseEndMillis = sent.createdMillis() + Leases.DURATION_MILLIS;
+            leaseEndMillis = sent.createdMillis()
+                    + Leases.DURATION_MILLIS
+                    + sent.message().leaseExtensionMillis();
+            latencyMillis = context.getMonotonicMillis() - sent.createdMillis();
+            sustainedLatencyMillis = Math.min(latencyMillis, sent.previousLatencyMillis());
             resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
             context.ids.setLimitMillis(sent.message().idLimitMillis());
             session.storeWriter.addRecords(batch);
@@ -211,11 +223,15 @@ public final class StreamWriter {
         sendAppends();
     }
 
-    private boolean canSendAppend() {
-        return inFlight.size() < UNSPACED_APPENDS_IN_FLIGHT
-                || (inFlight.size() < MAX_APPENDS_IN_FLIGHT
-                        && context.getMonotonicMillis() - inFlight.getLast().createdMillis() >= APPEND_INTERVAL_MILLIS);
-    }
+    /** A shard that gets no acknowledgements must not go on renewing a lease that it cannot use. */
+private boolean canSendAppend() {
+if (inFlight.size() < UNSPACED_APPENDS_IN_FLIGHT) {
+return true;
+}
+long now = context.getMonotonicMillis();
+return inFlight.size() < MAX_APPENDS_IN_FLIGHT && now - inFlight.getLast().createdMillis() >= APPEND_INTERVAL_MILLIS
+&& now - inFlight.getFirst().createdMillis() < Leases.HEARTBEAT_MILLIS + latencyMillis;
+}
 
     private boolean hasUrgentBatch() {
         return !unsent.isEmpty() && unsent.getFirst().firstPosition <= urgentPosition;
@@ -231,7 +247,15 @@ public final class StreamWriter {
         }
     }
 
+    
+
     private void sendAppend(RecordBatch batch, long nowMillis) {
+        long durationMillis = Math.clamp(
+                Leases.HEARTBEAT_MILLIS + COMMITS_PER_LEASE * sustainedLatencyMillis,
+                Leases.DURATION_MILLIS,
+                Leases.DURATION_MILLIS + Leases.MAX_EXTENSION_MILLIS);
+        requestedLeaseEndMillis = Math.max(requestedLeaseEndMillis, nowMillis + durationMillis);
+        int extensionMillis = (int) (requestedLeaseEndMillis - nowMillis - Leases.DURATION_MILLIS);
         releaseSent = releasing && unsent.isEmpty();
         Append message = new Append(
                 writerEpoch,
@@ -241,14 +265,15 @@ public final class StreamWriter {
                 batch.encoded.toByteArray(),
                 releaseSent
                         ? context.ids.getLastMillis()
-                        : context.ids.getRequestedLimitMillis(context.getClusterMillis()),
+                        : context.ids.getRequestedLimitMillis(context.getClusterMillis() + extensionMillis),
                 // The summary describes the present, so it must not precede records that are still unsent.
                 unsent.isEmpty() ? session.createSummary() : null,
-                releaseSent);
+                releaseSent,
+                extensionMillis);
         if (inFlight.isEmpty()) {
             resendMillis = nowMillis + RESEND_MILLIS;
         }
-        inFlight.add(new SentAppend(message, batch, nowMillis));
+        inFlight.add(new SentAppend(message, batch, nowMillis, latencyMillis));
         heartbeatMillis = nowMillis + Leases.HEARTBEAT_MILLIS;
         context.count(Counter.APPENDS);
         context.count(Counter.APPENDED_BYTES, batch.encoded.size());

@@ -1,0 +1,42 @@
+package dev.untaint.core.shard;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.shard.call.PendingReplies;
+import dev.untaint.core.step.CallOutput;
+import java.util.function.Consumer;
+
+/** A client's request that waits for the owner of its key. */
+public final class ForwardedRequest extends PendingReplies.Entry {
+    private final IngressRequest request;
+    private final Consumer<IngressResponse> onResponse;
+
+    public ForwardedRequest(
+            int ownerId, IngressRequest request, boolean command, Consumer<IngressResponse> onResponse) {
+        super(ownerId, command, !command);
+        this.request = request;
+        this.onResponse = onResponse;
+    }
+
+    /** Responds to the client that {@code reply} is for, if it still waits in {@code pendingReplies}. */
+    public static void deliverReply(PendingReplies pendingReplies, CallMessage.ForwardReply reply) {
+        if (pendingReplies.remove(reply.callId()) instanceof ForwardedRequest entry) {
+            entry.onResponse.accept(new IngressResponse(
+                    new CallOutput(reply.outcome(), reply.body()),
+                    reply.requestId(),
+                    reply.epoch(),
+                    reply.underRepair()));
+        }
+    }
+
+    @Override
+    protected CallMessage createMessage(long callId) {
+        return new CallMessage.Forward(
+                callId, request.key(), request.handler(), request.principal(), request.traceId(), request.input());
+    }
+
+    @Override
+    protected void fail(String reason) {
+        onResponse.accept(IngressResponse.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
+    }
+}

@@ -1,0 +1,269 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.PlacementMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.Move;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.GroupBackup;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.SimulatedNetwork;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Two services of two processes each. Requests enter at {@link Scenario#A}'s process, and call {@link Scenario#B}. */
+class FailoverTest {
+    private static final long REQUEST_INTERVAL_MILLIS = 20;
+    private static final long SETTLE_MILLIS = 4_000;
+
+    private final Scenario scenario =
+            new Scenario(new ClusterOptions(2, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+    private final Cluster cluster = scenario.getCluster();
+    private final ShardNode home = scenario.getShard(B);
+    private final Map<ClientRequest, Long> startMillisByRequest = new LinkedHashMap<>();
+
+    private enum Failure {
+        KILL,
+        FREEZE,
+        PARTITION,
+        LOG_PARTITION,
+        ACKNOWLEDGEMENT_LOSS
+    }
+
+    @BeforeEach
+    void waitForStandbys() {
+        scenario.runFor(SETTLE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void servesTheKeysAgainWithinTwoSeconds(Failure failure) {
+        sendCommands(500);
+        scenario.runFor(500);
+        Runnable heal = startFailure(failure);
+        long failureMillis = cluster.getEvents().getMillis();
+        ClientRequest query = scenario.startQuery(A, call(Program.createQuery(B, GET)));
+        // Until the caller notices the failure, a command is in flight on the failed machine.
+        scenario.runFor(failure == Failure.LOG_PARTITION || failure == Failure.ACKNOWLEDGEMENT_LOSS ? 1_050 : 250);
+        sendCommands(400);
+        waitForResponses();
+
+        assertThat(Scenario.getLastResult(query)).isNotEqualTo(Value.ABSENT);
+        assertThat(startMillisByRequest.keySet())
+                .allMatch(ClientRequest::isAcknowledged)
+                .allMatch(request -> request.getEndMillis() < failureMillis + 2_000);
+        assertThat(getOwnerId()).isNotEqualTo(home.getNodeId());
+
+        heal.run();
+        // The old owner is asked first, and must not answer from its own store.
+        ClientRequest read = scenario.startQuery(B, GET);
+        scenario.waitForOutcome(read);
+        assertThat(Scenario.getLastResult(read)).isEqualTo(new Value.Int(startMillisByRequest.size()));
+        scenario.waitUntil("the shard is back home", () -> getOwnerId() == home.getNodeId());
+        scenario.assertPromisesHold();
+        assertThat(listMoves()).extracting(Move::failover).containsExactly(true, false);
+    }
+
+    @Test
+    void takesOverWithinFourSecondsWhenTheLogLeaderFailsToo() {
+        scenario.runCommand(USER, B, add(5));
+        cluster.getNode(cluster.getGroupLog(home.getInfo().group()).findLeader().getNodeId())
+                .getProcess()
+                .crash();
+        home.getProcess().crash();
+        long failureMillis = cluster.getEvents().getMillis();
+        ClientRequest query = scenario.startQuery(A, call(Program.createQuery(B, GET)));
+        scenario.waitForOutcome(query);
+
+        assertThat(Scenario.getLastResult(query)).isEqualTo(new Value.Int(5));
+        assertThat(query.getEndMillis() - failureMillis).isLessThan(4_000);
+    }
+
+    @Test
+    void takesOverWithoutTheCoordinator() {
+        scenario.runCommand(USER, B, add(5));
+        scenario.holdMessages(envelope -> envelope.message() instanceof PlacementMessage);
+        home.getProcess().crash();
+        ClientRequest query = scenario.startQuery(A, call(Program.createQuery(B, GET)));
+        scenario.runFor(2_000);
+
+        assertThat(Scenario.getLastResult(query)).isEqualTo(new Value.Int(5));
+    }
+
+    @Test
+    void failsAndDelaysNoRequestInARollingRestart() {
+        for (ShardNode node : cluster.getShardNodes("s1")) {
+            ShardNode.Instance instance = node.getNewestInstance();
+            instance.process().execute(() -> instance.host().stop(instance.process()::crash));
+            while (!instance.process().isCrashed()) {
+                sendCommands(100);
+            }
+            node.restart(SimulatedStore.Recovery.INTACT);
+            while (node.getNewestInstance().host().findReadinessError().isPresent()) {
+                sendCommands(100);
+            }
+        }
+        sendCommands(8_000);
+        waitForResponses();
+
+        assertThat(startMillisByRequest).allSatisfy((request, startMillis) -> {
+            assertThat(request.isAcknowledged()).as("%s", request).isTrue();
+            assertThat(request.getEndMillis() - startMillis).isLessThan(Leases.DURATION_MILLIS);
+        });
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(startMillisByRequest.size()));
+        assertThat(listMoves()).hasSize(4).noneMatch(Move::failover);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void keepsServingWhileALongCallDelaysTheHandover() {
+        ClientRequest sleeper =
+                scenario.startCommand(USER, A, call(Program.createCommand(B, new Instruction.Sleep(2_000), add(1))));
+        scenario.runFor(100);
+        ShardNode.Instance instance = home.getNewestInstance();
+        instance.process().execute(() -> instance.host().stop(instance.process()::crash));
+        sendCommands(4_000);
+        waitForResponses();
+
+        assertThat(sleeper.isAcknowledged()).isTrue();
+        assertThat(startMillisByRequest)
+                .allSatisfy((request, startMillis) ->
+                        assertThat(request.getEndMillis() - startMillis).isLessThan(Leases.DURATION_MILLIS));
+        assertThat(startMillisByRequest.keySet()).allMatch(ClientRequest::isAcknowledged);
+        assertThat(listMoves()).extracting(Move::failover).containsExactly(false);
+    }
+
+    @Test
+    void movesNothingWhenTheLogStallsOrIsCutOff() {
+        cluster.getGroupLog(home.getInfo().group()).setStalled(true);
+        sendCommands(3_000);
+        cluster.getGroupLog(home.getInfo().group()).setStalled(false);
+        waitForResponses();
+        Runnable heal = cluster.getNetwork()
+                .addPartition((sender, receiver) -> NodeIds.isLogNode(sender) != NodeIds.isLogNode(receiver));
+        scenario.runFor(20_000);
+        heal.run();
+        scenario.runFor(20_000);
+
+        assertThat(listMoves()).isEmpty();
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void finishesARepairWhileTheHomeProcessStaysDown() {
+        scenario.runCommand(USER, B, add(5));
+        scenario.runCommand(FORGER, B, add(100));
+        home.getProcess().crash();
+        scenario.startRepair();
+        scenario.waitForDone();
+        home.restart(SimulatedStore.Recovery.WIPED);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(5));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void stopsAGroupThatLacksWhatOnlyAStandbyHasSeen() {
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        ServiceKey key = findKeyInGroup(1);
+        scenario.runCommand(USER, key, add(5));
+        scenario.runFor(1_000);
+        scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope);
+        cluster.getShardNodes().stream()
+                .filter(node -> node.getInfo().group() == 1)
+                .forEach(node -> node.getProcess().crash());
+        Scenario.Hold stops =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.GroupStopped);
+        backup.restore();
+
+        assertThat(stops.waitForMessage().message().toString()).contains("has acknowledgements that this log lacks");
+        scenario.runFor(20_000);
+        assertThat(cluster.listServingInstances(scenario.getShard(key).getInfo()))
+                .isEmpty();
+    }
+
+    private ServiceKey findKeyInGroup(int group) {
+        return IntStream.range(0, 100)
+                .mapToObj(index -> new ServiceKey("s1", "k" + index))
+                .filter(key -> scenario.getShard(key).getInfo().group() == group)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns the action that ends the failure. */
+    private Runnable startFailure(Failure failure) {
+        int nodeId = home.getNodeId();
+        SimulatedNetwork network = cluster.getNetwork();
+        return switch (failure) {
+            case KILL -> {
+                home.getProcess().crash();
+                yield () -> home.restart(SimulatedStore.Recovery.UNFLUSHED_LOST);
+            }
+            case FREEZE -> {
+                home.getProcess().pause();
+                yield home.getProcess()::resume;
+            }
+            case PARTITION -> network.addPartition((sender, receiver) -> sender == nodeId || receiver == nodeId);
+            case LOG_PARTITION ->
+                network.addPartition((sender, receiver) -> (sender == nodeId && NodeIds.isLogNode(receiver))
+                        || (receiver == nodeId && NodeIds.isLogNode(sender)));
+            case ACKNOWLEDGEMENT_LOSS ->
+                network.addPartition((sender, receiver) -> receiver == nodeId && NodeIds.isLogNode(sender));
+        };
+    }
+
+    private void sendCommands(long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += REQUEST_INTERVAL_MILLIS) {
+            startMillisByRequest.put(
+                    scenario.startCommand(USER, A, call(Program.createCommand(B, add(1)))),
+                    cluster.getEvents().getMillis());
+            scenario.runFor(REQUEST_INTERVAL_MILLIS);
+        }
+    }
+
+    private void waitForResponses() {
+        startMillisByRequest.keySet().forEach(scenario::waitForOutcome);
+    }
+
+    private int getOwnerId() {
+        return cluster.listServingInstances(home.getInfo()).stream()
+                .mapToInt(ShardNode.Instance::nodeId)
+                .findFirst()
+                .orElse(Member.NONE);
+    }
+
+    private List<Move> listMoves() {
+        return cluster.getMetadataLog()
+                .findLeader()
+                .getStateMachine()
+                .getPlacementStatus()
+                .state()
+                .moves();
+    }
+}
