@@ -110,7 +110,10 @@ final class MetadataState {
 
     CommandResult apply(MetadataCommand command) {
         // Lost assignments are planned again, so they are no reason to stop.
-if (!(command instanceof MetadataCommand.ChangeLineage || command instanceof MetadataCommand.SaveAssignments || command instanceof MetadataCommand.StartPlacementTerm || command instanceof MetadataCommand.Barrier)) {
+        if (!(command instanceof MetadataCommand.ChangeLineage
+                || command instanceof MetadataCommand.SaveAssignments
+                || command instanceof MetadataCommand.StartPlacementTerm
+                || command instanceof MetadataCommand.Barrier)) {
             lineage.advancePosition();
         }
         return switch (command) {

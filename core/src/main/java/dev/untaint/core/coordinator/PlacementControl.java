@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the placement table current for one term of the coordinator: registers members, records the owners that the log
@@ -42,7 +41,7 @@ final class PlacementControl {
 
     private static final long MIN_TABLE_TERM_MILLIS = 10_000;
 
-private final CoordinatorTerm term;
+    private final CoordinatorTerm term;
     private final PlacementState state;
     private final PlacementTable table;
     private final MemberMonitor monitor;
@@ -55,7 +54,7 @@ private final CoordinatorTerm term;
     private long planMillis = Long.MIN_VALUE / 2;
     private int pendingProposalCount;
     private boolean urgent;
-private boolean tableLost;
+    private boolean tableLost;
 
     PlacementControl(CoordinatorTerm term) {
         this.term = term;
@@ -66,8 +65,8 @@ private boolean tableLost;
     }
 
     void onHeartbeat(int senderNodeId, PlacementMessage.Heartbeat heartbeat) {
-MemberReport report = heartbeat.report();
-tableLost |= heartbeat.tableVersion().isAfter(table.getVersion());
+        MemberReport report = heartbeat.report();
+        tableLost |= heartbeat.tableVersion().isAfter(table.getVersion());
         subscribers.put(senderNodeId, term.node.getMonotonicMillis());
         if (report == null || report.member().nodeId() != senderNodeId) {
             return;
@@ -110,10 +109,10 @@ tableLost |= heartbeat.tableVersion().isAfter(table.getVersion());
             subscribers.keySet().forEach(nodeId -> term.node.send(nodeId, update));
         }
         if (tableLost && term.getClusterMillis() > table.getVersion().term() + MIN_TABLE_TERM_MILLIS) {
-propose(new MetadataCommand.StartPlacementTerm(term.getClusterMillis()));
-}
-tableLost = false;
-unsavedMembers.values().forEach(member -> propose(new MetadataCommand.SaveMember(member)));
+            propose(new MetadataCommand.StartPlacementTerm(term.getClusterMillis()));
+        }
+        tableLost = false;
+        unsavedMembers.values().forEach(member -> propose(new MetadataCommand.SaveMember(member)));
         unsavedMembers.clear();
         planAssignments(now);
     }

@@ -50,10 +50,10 @@ public final class PlacementState {
             case MetadataCommand.SaveMember(Member member) -> saveMember(member);
             case MetadataCommand.SetMemberState(String name, Member.State state) -> setMemberState(name, state);
             case MetadataCommand.StartPlacementTerm(long term) -> {
-table.startTerm(term);
-yield new CommandResult.Accepted(0);
-}
-case MetadataCommand.SaveAssignments(List<Assignment> assignments, List<Move> newMoves) -> {
+                table.startTerm(term);
+                yield new CommandResult.Accepted(0);
+            }
+            case MetadataCommand.SaveAssignments(List<Assignment> assignments, List<Move> newMoves) -> {
                 assignments.forEach(table::putAssignment);
                 newMoves.forEach(this::addMove);
                 yield new CommandResult.Accepted(0);

@@ -45,6 +45,7 @@ final class StreamSession {
     /** When the owner last got an answer from the log, or had its append dropped, plus this leader's pauses since. */
     private long responseMillis;
 
+    private long resendMillis = Long.MIN_VALUE / 2;
     private int unappliedAppendCount;
     private long proposedSequence;
     private long fetchMillis = Long.MIN_VALUE;
@@ -92,9 +93,12 @@ final class StreamSession {
         return unappliedAppendCount > 0 || changingOwner ? 0 : nowMillis - responseMillis;
     }
 
-    /** Returns whether the lease has ended, and not because this group was stalled. */
+    /** Returns whether the lease has ended, and not because this group was stalled or some appends were lost. */
     boolean hasOwnerFailed() {
-        return !mayHoldLease() && getUnresponsiveMillis(term.node.getMonotonicMillis()) >= Leases.EXPIRY_MILLIS;
+        long now = term.node.getMonotonicMillis();
+        boolean resending = now - resendMillis < Leases.EXPIRY_MILLIS;
+        return !mayHoldLease()
+                && getUnresponsiveMillis(now) >= Leases.getExpiryMillis(resending ? Leases.MAX_EXTENSION_MILLIS : 0);
     }
 
     void excludePause(long pauseMillis) {
@@ -181,6 +185,9 @@ final class StreamSession {
     void onAppend(Append append) {
         StreamState stream = getState();
         boolean current = append.writerEpoch() == stream.writerEpoch();
+        if (current && append.sequence() != proposedSequence + 1) {
+            resendMillis = term.node.getMonotonicMillis();
+        }
         if (current && append.sequence() <= stream.sequence() && (stream.open() || stream.released())) {
             scheduleAck();
         } else if (append.writerEpoch() < stream.writerEpoch() || (current && !stream.open())) {

@@ -131,10 +131,13 @@ public final class LineageState {
     }
 
     /** It names the last branch with a command, so a leader that has only started on an old copy leaves no trace. */
-LogReceipt createReceipt() {
-Branch branch = lineage.branches().reversed().stream().filter(candidate -> candidate.startPosition() < position).findFirst().orElse(lineage.branches().getFirst());
-return new LogReceipt(logId, new HistoryMark(lineage.originMillis(), branch, position), acceptance);
-}
+    LogReceipt createReceipt() {
+        Branch branch = lineage.branches().reversed().stream()
+                .filter(candidate -> candidate.startPosition() < position)
+                .findFirst()
+                .orElse(lineage.branches().getFirst());
+        return new LogReceipt(logId, new HistoryMark(lineage.originMillis(), branch, position), acceptance);
+    }
 
     /** Returns whether this log lacks commands up to {@code mark}, and no operator has accepted that. */
     boolean hasLost(HistoryMark mark) {

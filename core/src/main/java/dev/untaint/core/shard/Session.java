@@ -76,7 +76,9 @@ final class Session extends SessionScope {
         // An id from the future could escape a selector that ends now, so the shard lets the clock catch up.
         notBeforeMillis = context.getMonotonicMillis()
                 + Math.clamp(
-                        context.ids.getLastMillis() - context.getClusterMillis(), 0, IdGenerator.RESERVATION_MILLIS + Leases.MAX_EXTENSION_MILLIS);
+                        context.ids.getLastMillis() - context.getClusterMillis(),
+                        0,
+                        IdGenerator.RESERVATION_MILLIS + Leases.MAX_EXTENSION_MILLIS);
         stream.open(opened.writerEpoch(), opened.endPosition());
         recovery.start(opened.endPosition());
     }

@@ -224,14 +224,15 @@ public final class StreamWriter {
     }
 
     /** A shard that gets no acknowledgements must not go on renewing a lease that it cannot use. */
-private boolean canSendAppend() {
-if (inFlight.size() < UNSPACED_APPENDS_IN_FLIGHT) {
-return true;
-}
-long now = context.getMonotonicMillis();
-return inFlight.size() < MAX_APPENDS_IN_FLIGHT && now - inFlight.getLast().createdMillis() >= APPEND_INTERVAL_MILLIS
-&& now - inFlight.getFirst().createdMillis() < Leases.HEARTBEAT_MILLIS + latencyMillis;
-}
+    private boolean canSendAppend() {
+        if (inFlight.size() < UNSPACED_APPENDS_IN_FLIGHT) {
+            return true;
+        }
+        long now = context.getMonotonicMillis();
+        return inFlight.size() < MAX_APPENDS_IN_FLIGHT
+                && now - inFlight.getLast().createdMillis() >= APPEND_INTERVAL_MILLIS
+                && now - inFlight.getFirst().createdMillis() < Leases.HEARTBEAT_MILLIS + latencyMillis;
+    }
 
     private boolean hasUrgentBatch() {
         return !unsent.isEmpty() && unsent.getFirst().firstPosition <= urgentPosition;
@@ -246,8 +247,6 @@ return inFlight.size() < MAX_APPENDS_IN_FLIGHT && now - inFlight.getLast().creat
             sendAppend(unsent.isEmpty() ? new RecordBatch(lastPosition + 1) : unsent.removeFirst(), now);
         }
     }
-
-    
 
     private void sendAppend(RecordBatch batch, long nowMillis) {
         long durationMillis = Math.clamp(
