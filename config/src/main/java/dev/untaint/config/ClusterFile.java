@@ -52,15 +52,15 @@ public record ClusterFile(
 
     /** Returns this file with further nodes, which are listed as added. */
     public ClusterFile withAddedNodes(List<NodeConfig> newNodes) {
-        return new ClusterFile(
-                clusterId,
-                application,
-                applicationSettings,
-                settings,
-                adminTokenFile,
+        return withNodes(
                 Stream.concat(nodes.stream(), newNodes.stream()).toList(),
                 Stream.concat(addedNodes.stream(), newNodes.stream().map(NodeConfig::name))
                         .toList());
+    }
+
+    ClusterFile withNodes(List<NodeConfig> newNodes, List<String> newAddedNodes) {
+        return new ClusterFile(
+                clusterId, application, applicationSettings, settings, adminTokenFile, newNodes, newAddedNodes);
     }
 
     /** Reads and validates {@code file}, or throws {@link InvalidConfigException}. */
@@ -118,8 +118,15 @@ public record ClusterFile(
         return getLogNodes().getLast().group() + 1;
     }
 
+    /** Returns those of the log nodes, and then those of the spares, which respond with 503 while they are unused. */
     public List<URI> getAdminUrls() {
-        return getLogNodes().stream().map(LogNodeConfig::adminUrl).toList();
+        return Stream.<NodeConfig>concat(getLogNodes().stream(), getSpareNodes().stream())
+                .map(NodeConfig::getBaseUrl)
+                .toList();
+    }
+
+    public List<SpareNodeConfig> getSpareNodes() {
+        return getNodes(SpareNodeConfig.class);
     }
 
     /** Returns the service nodes in order of shard id. */
@@ -154,6 +161,10 @@ public record ClusterFile(
 
     public LogNodeConfig getLogNode(String name) {
         return getNode(name, LogNodeConfig.class, "log node");
+    }
+
+    public NodeConfig getLogNodeOrSpare(String name) {
+        return getSpareNodes().stream().anyMatch(node -> node.name().equals(name)) ? getNode(name) : getLogNode(name);
     }
 
     /** Returns the address for node-to-node messages. Resolves the host name, so it may block. */

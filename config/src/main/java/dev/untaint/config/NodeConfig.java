@@ -16,9 +16,10 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "role")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = LogNodeConfig.class, name = "log"),
+    @JsonSubTypes.Type(value = SpareNodeConfig.class, name = "spare"),
     @JsonSubTypes.Type(value = ServiceNodeConfig.class, name = "service")
 })
-public sealed interface NodeConfig permits LogNodeConfig, ServiceNodeConfig {
+public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, ServiceNodeConfig {
     String name();
 
     /** The address that the node binds, and that its peers connect to. */
@@ -75,6 +76,10 @@ public sealed interface NodeConfig permits LogNodeConfig, ServiceNodeConfig {
                             .formatted(dataDirectory(), System.getProperty("user.name"), e),
                     e);
         }
+    }
+
+    default boolean isLogNodeOrSpare() {
+        return this instanceof LogNodeConfig || this instanceof SpareNodeConfig;
     }
 
     default boolean isOnLoopback() {

@@ -56,6 +56,7 @@ final class NodeValidator {
                     settings.tlsEnabled());
             switch (node) {
                 case LogNodeConfig logNode -> validator.validateLogNode(logNode);
+                case SpareNodeConfig _ -> {}
                 case ServiceNodeConfig serviceNode -> validator.validateServiceNode(serviceNode);
             }
         }

@@ -22,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param unixSocketsEnabled nodes with the same host exchange messages over Unix domain sockets, and shards without
  *     TLS over shared memory, which saves about a quarter of their CPU (journal/shared-memory.md). It is off because
  *     firewalls, proxies and packet captures do not see that traffic. Turn it on where many nodes share a host.
+ * @param replicaReplacementSeconds how long a log node must be unreachable before a spare replaces it
  */
 public record Settings(
         long retentionSeconds,
@@ -38,7 +39,8 @@ public record Settings(
         String tlsDirectory,
         List<String> trustedGateways,
         boolean exposeDevelopmentHandlers,
-        boolean unixSocketsEnabled) {
+        boolean unixSocketsEnabled,
+        long replicaReplacementSeconds) {
     public static final Settings DEFAULTS = new Settings(
             Duration.ofDays(30).toSeconds(),
             true,
@@ -54,7 +56,8 @@ public record Settings(
             "tls",
             List.of(),
             false,
-            false);
+            false,
+            Duration.ofMinutes(5).toSeconds());
 
     public Settings {
         requirePositive("retention_seconds", retentionSeconds);
@@ -65,6 +68,7 @@ public record Settings(
         requirePositive("max_fields_per_key", maxFieldsPerKey);
         requirePositive("max_calls_per_request", maxCallsPerRequest);
         requirePositive("max_call_depth", maxCallDepth);
+        requirePositive("replica_replacement_seconds", replicaReplacementSeconds);
         require(!(tlsEnabled && allowInsecureNetwork), "tls_enabled and allow_insecure_network exclude each other");
         trustedGateways = List.copyOf(trustedGateways);
         for (String gateway : trustedGateways) {

@@ -4,7 +4,6 @@ import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
-import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.tls.Authority;
@@ -90,7 +89,7 @@ public final class CertificateIssuer {
                 issuer.createAuthority(authority);
             }
             for (NodeConfig node : cluster.nodes()) {
-                Authority authority = node instanceof LogNodeConfig ? Authority.LOG : Authority.SERVICE;
+                Authority authority = node.isLogNodeOrSpare() ? Authority.LOG : Authority.SERVICE;
                 issuer.issueCertificate(authority, node.name(), createHostNames(node), tls.getNodeFile(node.name()));
             }
             for (String gateway : cluster.settings().trustedGateways()) {

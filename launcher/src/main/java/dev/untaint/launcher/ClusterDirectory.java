@@ -93,8 +93,9 @@ public record ClusterDirectory(Path path) {
     }
 
     public ClusterSpec readSpec() {
-        return ConfigJson.convert(
-                Settings.addDefaults(ConfigJson.readObject(path.resolve(SPEC_FILE_NAME))), ClusterSpec.class);
+        ObjectNode spec = ConfigJson.readObject(path.resolve(SPEC_FILE_NAME));
+        spec.putIfAbsent("log_spare_count", spec.numberNode(0));
+        return ConfigJson.convert(Settings.addDefaults(spec), ClusterSpec.class);
     }
 
     private void relocateFiles() throws IOException {

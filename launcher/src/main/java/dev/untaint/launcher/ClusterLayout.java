@@ -12,7 +12,7 @@ import java.util.UUID;
 
 /**
  * Assigns hosts, ports and paths to the nodes of a {@link ClusterSpec}. Ports on a host are consecutive from the base
- * port: 2 for a shard, 4 for a log node, and 2 more in the metadata group.
+ * port: 2 for a shard, 4 for a log node, and 2 more in the metadata group or for a spare.
  */
 public final class ClusterLayout {
     private final ClusterSpec spec;
@@ -54,6 +54,11 @@ public final class ClusterLayout {
                         spec.serviceHosts().get(shardId % spec.serviceHosts().size());
                 nodes.add(allocator.createServiceNode(new ShardInfo(shardId, service.getKey(), index, group), host));
             }
+        }
+        for (int index = 0; index < spec.logSpareCount(); index++) {
+            // The last hosts are the first to have no replica.
+            String host = spec.logHosts().reversed().get(index % spec.logHosts().size());
+            nodes.add(allocator.createSpareNode(index, host));
         }
         return nodes;
     }

@@ -25,6 +25,7 @@ public record ClusterSpec(
         Settings settings,
         Map<String, Integer> shardCounts,
         int logGroupCount,
+        int logSpareCount,
         int basePort,
         List<String> serviceHosts,
         List<String> logHosts,
@@ -46,6 +47,7 @@ public record ClusterSpec(
         shardCounts.forEach((service, count) ->
                 require(count > 0, "service %s needs at least one shard, but has %d", service, count));
         require(logGroupCount > 0, "a cluster needs at least one log group, but has %d", logGroupCount);
+        require(logSpareCount >= 0, "the number of spare log nodes must not be negative, but is %d", logSpareCount);
         require(!serviceHosts.isEmpty() && !logHosts.isEmpty(), "serviceHosts and logHosts must not be empty");
     }
 
@@ -63,6 +65,7 @@ public record ClusterSpec(
         private final Map<String, Integer> shardCounts = new LinkedHashMap<>();
         private Settings settings = Settings.DEFAULTS;
         private int logGroupCount = 1;
+        private int logSpareCount;
         private int basePort = DEFAULT_BASE_PORT;
         private List<String> serviceHosts = LOOPBACK;
         private List<String> logHosts = LOOPBACK;
@@ -91,6 +94,11 @@ public record ClusterSpec(
 
         public Builder logGroupCount(int count) {
             logGroupCount = count;
+            return this;
+        }
+
+        public Builder logSpareCount(int count) {
+            logSpareCount = count;
             return this;
         }
 
@@ -123,6 +131,7 @@ public record ClusterSpec(
                     settings,
                     shardCounts,
                     logGroupCount,
+                    logSpareCount,
                     basePort,
                     serviceHosts,
                     logHosts,

@@ -85,6 +85,6 @@ public final class InProcessCluster implements AutoCloseable {
                     .filter(Objects::nonNull)
                     .forEach(node -> threads.execute(() -> NodeMain.closeNode(node)));
         }
-        clusterFile.getLogNodes().forEach(node -> stopNode(node.name()));
+        clusterFile.nodes().forEach(node -> stopNode(node.name()));
     }
 }

@@ -1,7 +1,6 @@
 package dev.untaint.launcher;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.core.loss.LogIds;
 import java.nio.file.Path;
@@ -117,7 +116,9 @@ public final class LocalCluster {
     /** Stops the shards, which drain into the log, and then the log nodes. The data stays. */
     public void down() throws InterruptedException {
         stopAll(clusterFile.getServiceNodes());
-        stopAll(clusterFile.getLogNodes());
+        stopAll(clusterFile.nodes().stream()
+                .filter(NodeConfig::isLogNodeOrSpare)
+                .toList());
     }
 
     /** Returns the process of the node, with its pid and CPU time, or empty if the node is stopped. */
@@ -145,13 +146,13 @@ public final class LocalCluster {
         Readiness readiness = new Readiness(clusterFile);
         // Log nodes wait for each other and shards wait for them, so they start first and all at once.
         Queue<NodeConfig> queued = new ArrayDeque<>(nodes.stream()
-                .sorted(Comparator.comparing(node -> !(node instanceof LogNodeConfig)))
+                .sorted(Comparator.comparing(node -> !node.isLogNodeOrSpare()))
                 .toList());
         Map<NodeProcess, ProcessHandle> starting = new LinkedHashMap<>();
         Instant progressTime = Instant.now();
         while (!queued.isEmpty() || !starting.isEmpty()) {
-            while (queued.peek() instanceof LogNodeConfig
-                    || (!queued.isEmpty() && starting.size() < MAX_STARTING_SHARDS)) {
+            while (!queued.isEmpty()
+                    && (queued.element().isLogNodeOrSpare() || starting.size() < MAX_STARTING_SHARDS)) {
                 NodeProcess node = new NodeProcess(directory, queued.remove());
                 starting.put(node, node.find().orElseGet(() -> {
                     started.add(node.start(spec));

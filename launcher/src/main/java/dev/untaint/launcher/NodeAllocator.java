@@ -6,6 +6,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import java.net.URI;
@@ -65,6 +66,19 @@ final class NodeAllocator {
                 allocateUrl(host),
                 allocatePorts(host, 2),
                 group == NodeIds.METADATA_GROUP ? allocatePorts(host, 2) : 0,
+                dataRoot.resolve(name),
+                getPidFile(name));
+    }
+
+    SpareNodeConfig createSpareNode(int index, String host) {
+        String name = "log-spare-" + index;
+        return new SpareNodeConfig(
+                name,
+                host,
+                allocatePorts(host, 1),
+                allocateUrl(host),
+                allocatePorts(host, 2),
+                allocatePorts(host, 2),
                 dataRoot.resolve(name),
                 getPidFile(name));
     }

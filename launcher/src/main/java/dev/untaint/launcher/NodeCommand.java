@@ -3,7 +3,6 @@ package dev.untaint.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +30,7 @@ final class NodeCommand {
         if (optionsFile != null) {
             command.add("@" + optionsFile);
         }
-        List<String> overrides = node instanceof LogNodeConfig ? spec.logJvmOptions() : spec.serviceJvmOptions();
+        List<String> overrides = node.isLogNodeOrSpare() ? spec.logJvmOptions() : spec.serviceJvmOptions();
         command.addAll(RoleOptions.getDefaults(node, overrides));
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));

@@ -5,6 +5,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.runtime.ShardServer;
 import dev.untaint.server.LogNode;
 import java.io.IOException;
@@ -50,7 +51,7 @@ public final class NodeMain {
     /** Starts a node in this JVM. {@code application} is called only for a service node. */
     static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
         return switch (node) {
-            case LogNodeConfig _ -> LogNode.start(clusterFile, node.name());
+            case LogNodeConfig _, SpareNodeConfig _ -> LogNode.start(clusterFile, node.name());
             case ServiceNodeConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
         };
     }

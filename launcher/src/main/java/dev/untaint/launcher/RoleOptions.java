@@ -1,6 +1,5 @@
 package dev.untaint.launcher;
 
-import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +29,7 @@ public final class RoleOptions {
 
     /** Returns the options for {@code node} that precede {@code overrides} on its command line. */
     public static List<String> getDefaults(NodeConfig node, List<String> overrides) {
-        boolean isLogNode = node instanceof LogNodeConfig;
+        boolean isLogNode = node.isLogNodeOrSpare();
         List<String> options = new ArrayList<>(isLogNode ? LOG_OPTIONS : SERVICE_OPTIONS);
         // Those of JAVA_TOOL_OPTIONS precede the command line, so a default would replace them.
         options.removeIf(option -> {

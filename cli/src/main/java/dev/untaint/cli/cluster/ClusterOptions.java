@@ -71,6 +71,7 @@ final class ClusterOptions {
                         .withOverrides(settings),
                 shardCounts,
                 requireNonNullElse(logGroupCount, base.logGroupCount()),
+                base.logSpareCount(),
                 requireNonNullElse(basePort, base.basePort()),
                 base.serviceHosts(),
                 base.logHosts(),

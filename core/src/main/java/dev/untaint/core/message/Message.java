@@ -4,7 +4,8 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 
 /** A message between two nodes. The transport tells the receiver the sender's node id. */
-public sealed interface Message permits ShardMessage, Routed, PlacementMessage, ControlMessage, ContextMessage {
+public sealed interface Message
+        permits ShardMessage, Routed, PlacementMessage, ControlMessage, ContextMessage, ReplacementMessage {
     Codec<Message> CODEC = Codecs.get(Message.class);
 
     /** Bounds the list elements in a shard's message, and so the memory that its decoding takes. */
