@@ -1,98 +1,124 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.LiveLoad.Totals;
 import dev.untaint.core.repair.WorkShare;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Slows the work of repairs until the cluster's clients lose only {@link #TARGET_LOSS} of their throughput. It measures
- * that loss, not a resource, so it needs no knowledge of which nodes share cores or disks: see
- * journal/repair-pacing.md. It lasts while repairs work, on the owner thread.
+ * Slows the work of repairs so that the cluster's clients lose at most {@link #TARGET_LOSS} of their throughput over
+ * the whole repair. It measures that loss, not a resource, so it needs no knowledge of which nodes share cores or
+ * disks: see journal/repair-pacing.md. It lasts while repairs work, on the owner thread.
+ *
+ * <p>The <b>excess</b> is the loss so far beyond the target, in seconds of full throughput. The share falls
+ * exponentially with it.
  *
  * <p>Clients that wait for the cluster keep as many requests in progress as before. If fewer are in progress, the
  * demand itself has fallen in that proportion, which is no loss.
  */
 final class ThroughputController {
-    /** The promised limit is 0.3. The rest covers the fence, and the error of the baseline. */
-    private static final double TARGET_LOSS = 0.18;
+    /** The promised limit is 0.3. The rest covers the error of the baseline, and the excess at the repair's end. */
+    private static final double TARGET_LOSS = 0.21;
 
-    /** The target while the mean loss so far is too high, as after the time that the controller takes to react. */
-    private static final double RECOVERY_TARGET_LOSS = 0.1;
+    /** That excess weighs more in a short repair, so the first seconds have a lower target. */
+    private static final double INITIAL_TARGET_LOSS = 0.12;
 
-    /** A larger excess loss has another cause, such as an outage. */
-    private static final double MAX_EXCESS_SECONDS = 0.5;
+    private static final long INITIAL_MILLIS = 3_000;
 
-    /** The change of the share's logarithm per second, for each unit of loss beyond the target. */
-    private static final double GAIN_PER_SECOND = 8;
+    /** The change of the share's logarithm for each second of excess. */
+    private static final double GAIN = 8;
 
-    private static final double MIN_LOG_SHARE = Math.log(0.02);
+    private static final double MIN_SHARE = 0.02;
 
-    /** A loss that remains below this share has another cause, so it is taken off the demand. */
-    private static final double NEGLIGIBLE_LOG_SHARE = Math.log(0.03);
+    /** Below 0, so that a short collection does not slow the repair. */
+    private static final double MIN_EXCESS_SECONDS = -0.05;
 
-    private static final double ATTAINABLE_SMOOTHING_SECONDS = 0.5;
+    private static final double MAX_EXCESS_SECONDS = 1.5;
 
-    /** The controller cannot see the other cause end, so it keeps raising the demand again. */
+    /** After this long at the lowest share, the repair's collections, compilations and compactions have ended. */
+    private static final double SETTLING_SECONDS = 2;
+
+    /** The loss in this further time has another cause, so it is taken off the demand. */
+    private static final double CALIBRATION_SECONDS = 2;
+
+    /** The controller cannot see that cause end, so it keeps raising the demand again. */
     private static final double ATTAINABLE_GROWTH_PER_SECOND = 0.01;
 
-    /** Above the full share, so that a collection or a failover does not slow the repair. */
-    private static final double MAX_LOG_SHARE = 0.5;
+    private static final double CONCURRENCY_SMOOTHING_SECONDS = 1;
 
-    private static final double CONCURRENCY_SMOOTHING_SECONDS = 0.5;
-    private static final double MEASUREMENT_DELAY_SECONDS = 0.5;
-    private static final double MAX_STEP_SECONDS = 0.2;
+    /** Above 1, so that noise does not lower the demand, and bounded, so that a fall of the demand shows soon. */
+    private static final double MAX_CONCURRENCY_RATIO = 1.3;
 
     /** The baseline counts random arrivals, so it is lowered by this many standard deviations. */
     private static final double BASELINE_DEVIATIONS = 2;
 
-    /** Below this many requests per second, many measurements have none, so the loss counts in proportion. */
+    /** Below this many requests per second, one request would move the share too far. */
     private static final double MIN_MEASURABLE_RATE = 30;
 
-    private double logShare;
-    private double excessSeconds;
-    private double negligibleSeconds;
-    private double attainableFraction = 1;
-    private double concurrencyRatio = Double.NaN;
+    private final long startMillis;
+    private @Nullable LiveLoad previousLoad;
     private long updateMillis;
+    private double excessSeconds;
+    private double actualLatency;
+    private double expectedLatency;
+    private double attainableFraction = 1;
+    private double minShareSeconds;
+    private double calibrationLossSeconds;
 
     ThroughputController(long nowMillis) {
+        startMillis = nowMillis;
         updateMillis = nowMillis;
     }
 
     WorkShare getShare() {
-        return WorkShare.FULL.multiply(Math.exp(logShare));
+        return WorkShare.FULL.multiply(Math.max(MIN_SHARE, Math.exp(-GAIN * excessSeconds)));
     }
 
     /** {@code load} is the sum over all shards. */
     void updateShare(LiveLoad load, long nowMillis) {
-        double seconds = Math.min((nowMillis - updateMillis) / 1e3, MAX_STEP_SECONDS);
+        double seconds = (nowMillis - updateMillis) / 1e3;
+        double lossSeconds = previousLoad == null ? 0 : estimateLossSeconds(previousLoad, load, seconds);
         updateMillis = nowMillis;
-        double loss = estimateLoss(load, seconds);
-        negligibleSeconds = logShare < NEGLIGIBLE_LOG_SHARE ? negligibleSeconds + seconds : 0;
-        if (negligibleSeconds > MEASUREMENT_DELAY_SECONDS) {
-            attainableFraction = Math.min(1, attainableFraction * (1 - loss * seconds / ATTAINABLE_SMOOTHING_SECONDS));
-            excessSeconds = Math.min(excessSeconds, 0);
-        } else {
-            attainableFraction = Math.min(1, attainableFraction * (1 + ATTAINABLE_GROWTH_PER_SECOND * seconds));
-        }
-        excessSeconds =
-                Math.clamp(excessSeconds + (loss - TARGET_LOSS) * seconds, -MAX_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
-        double target = excessSeconds > 0 ? RECOVERY_TARGET_LOSS : TARGET_LOSS;
-        logShare = Math.clamp(logShare + GAIN_PER_SECOND * seconds * (target - loss), MIN_LOG_SHARE, MAX_LOG_SHARE);
+        previousLoad = load;
+        double target = nowMillis - startMillis < INITIAL_MILLIS ? INITIAL_TARGET_LOSS : TARGET_LOSS;
+        excessSeconds += lossSeconds - target * seconds;
+        calibrateDemand(lossSeconds, seconds);
+        excessSeconds = Math.clamp(excessSeconds, MIN_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
     }
 
-    private double estimateLoss(LiveLoad load, double seconds) {
-        double baselineSeconds = LiveLoad.BASELINE_MILLIS / 1e3;
-        double baselineCount = Math.max(0, load.baseline().requestsPerSecond()) * baselineSeconds;
-        double baselineRate = (baselineCount - BASELINE_DEVIATIONS * Math.sqrt(baselineCount)) / baselineSeconds;
-        if (baselineRate <= 0) {
+    private double estimateLossSeconds(LiveLoad previous, LiveLoad load, double seconds) {
+        Totals expected = load.expected().subtract(previous.expected());
+        Totals actual = load.actual().subtract(previous.actual());
+        // The totals fall when a shard or a leader fails.
+        if (load.baselineRate() <= 0 || expected.requestCount() < 0 || actual.requestCount() < 0) {
             return 0;
         }
-        double ratio = (double) load.current().latencyMillisPerSecond()
-                / Math.max(1, load.baseline().latencyMillisPerSecond());
-        concurrencyRatio = Double.isNaN(concurrencyRatio)
-                ? ratio
-                : concurrencyRatio + (ratio - concurrencyRatio) * seconds / CONCURRENCY_SMOOTHING_SECONDS;
-        double demand = baselineRate * attainableFraction * Math.min(1, concurrencyRatio);
-        return (demand - load.current().requestsPerSecond()) / Math.max(demand, MIN_MEASURABLE_RATE);
+        double decay = Math.exp(-seconds / CONCURRENCY_SMOOTHING_SECONDS);
+        expectedLatency = Math.max(1, decay * expectedLatency + expected.latencyMillis());
+        actualLatency =
+                Math.clamp(decay * actualLatency + actual.latencyMillis(), 0, MAX_CONCURRENCY_RATIO * expectedLatency);
+        double baselineError =
+                BASELINE_DEVIATIONS / Math.sqrt(LiveLoad.MIN_BASELINE_MILLIS / 1e3 * load.baselineRate());
+        double demand = expected.requestCount()
+                * Math.max(0, 1 - baselineError)
+                * attainableFraction
+                * Math.min(1, actualLatency / expectedLatency);
+        return (demand - actual.requestCount())
+                / Math.max(load.baselineRate() * attainableFraction, MIN_MEASURABLE_RATE);
+    }
+
+    private void calibrateDemand(double lossSeconds, double seconds) {
+        minShareSeconds = Math.exp(-GAIN * excessSeconds) < 2 * MIN_SHARE ? minShareSeconds + seconds : 0;
+        calibrationLossSeconds = minShareSeconds > SETTLING_SECONDS ? calibrationLossSeconds + lossSeconds : 0;
+        if (minShareSeconds >= SETTLING_SECONDS + CALIBRATION_SECONDS) {
+            double otherLoss = Math.min(calibrationLossSeconds / (minShareSeconds - SETTLING_SECONDS), 1 - MIN_SHARE);
+            attainableFraction *= 1 - otherLoss;
+            excessSeconds -= Math.max(0, otherLoss) * minShareSeconds;
+            minShareSeconds = 0;
+        }
+        // At full speed, throughput beyond the demand shows that the other cause has ended.
+        double surplusSeconds = excessSeconds < MIN_EXCESS_SECONDS ? Math.max(0, -lossSeconds) : 0;
+        attainableFraction =
+                Math.min(1, attainableFraction * (1 + ATTAINABLE_GROWTH_PER_SECOND * seconds + surplusSeconds));
     }
 }

@@ -1,20 +1,26 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.LiveLoad.Totals;
 import dev.untaint.core.repair.WorkShare;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
-/** Measures the shard's {@link LiveLoad}. The baseline stands still while a repair works. Owner thread only. */
+/** Measures the shard's {@link LiveLoad}. Its baseline covers only time without a repair. Owner thread only. */
 final class LoadMeter {
-    private static final long CURRENT_MILLIS = 100;
+    private static final long MAX_BASELINE_MILLIS = 10_000;
 
-    private record Totals(long timeMillis, long requestCount, long latencyMillis) {}
+    /** If the recent concurrency differs by more than this fraction, the older samples are of another workload. */
+    private static final double MAX_CONCURRENCY_CHANGE = 0.25;
 
-    /** One for each tick of the baseline's time, the newest first. */
-    private final ArrayDeque<Totals> samples = new ArrayDeque<>();
+    private record Sample(long timeMillis, Totals totals) {}
 
-    private LiveLoad.Rates baseline = LiveLoad.Rates.ZERO;
-    private long nextBaselineMillis = Long.MIN_VALUE;
+    /** One for each tick, the newest first. */
+    private final ArrayDeque<Sample> idleSamples = new ArrayDeque<>();
+
+    private Totals baselinePerSecond = Totals.ZERO;
+    private @Nullable Sample workStart;
+    private LiveLoad load = LiveLoad.NONE;
     private long requestCount;
     private long totalLatencyMillis;
 
@@ -24,33 +30,47 @@ final class LoadMeter {
     }
 
     void onTick(long nowMillis, WorkShare share) {
-        samples.addFirst(new Totals(nowMillis, requestCount, totalLatencyMillis));
-        while (nowMillis - samples.getLast().timeMillis > LiveLoad.BASELINE_MILLIS) {
-            samples.removeLast();
+        var sample = new Sample(nowMillis, new Totals(requestCount, totalLatencyMillis));
+        if (share.isIdle()) {
+            workStart = null;
+            load = LiveLoad.NONE;
+            idleSamples.addFirst(sample);
+            while (nowMillis - idleSamples.getLast().timeMillis > MAX_BASELINE_MILLIS) {
+                idleSamples.removeLast();
+            }
+            return;
         }
-        if (!share.isIdle()) {
-            nextBaselineMillis = nowMillis + LiveLoad.BASELINE_MILLIS;
-        } else if (nowMillis >= nextBaselineMillis) {
-            baseline = computeRates(LiveLoad.BASELINE_MILLIS);
+        if (workStart == null) {
+            updateBaseline();
+            idleSamples.clear();
+            workStart = sample;
         }
+        load = new LiveLoad(
+                baselinePerSecond.requestCount(),
+                baselinePerSecond.multiply((nowMillis - workStart.timeMillis) / 1e3),
+                sample.totals.subtract(workStart.totals));
     }
 
     LiveLoad getLoad(WorkShare share) {
-        return share.isIdle() ? LiveLoad.NONE : new LiveLoad(baseline, computeRates(CURRENT_MILLIS));
+        return share.isIdle() ? LiveLoad.NONE : load;
     }
 
-    private LiveLoad.Rates computeRates(long windowMillis) {
-        if (samples.isEmpty()) {
-            return LiveLoad.Rates.ZERO;
-        }
-        Totals end = samples.getFirst();
-        Totals start = samples.stream()
-                .filter(sample -> end.timeMillis - sample.timeMillis >= windowMillis)
+    /** A repair that closely follows another keeps the earlier baseline. */
+    private void updateBaseline() {
+        Sample recentStart = idleSamples.stream()
+                .filter(sample -> idleSamples.getFirst().timeMillis - sample.timeMillis >= LiveLoad.MIN_BASELINE_MILLIS)
                 .findFirst()
-                .orElse(samples.getLast());
-        long elapsedMillis = Math.max(1, end.timeMillis - start.timeMillis);
-        return new LiveLoad.Rates(
-                1_000 * (end.requestCount - start.requestCount) / elapsedMillis,
-                1_000 * (end.latencyMillis - start.latencyMillis) / elapsedMillis);
+                .orElse(null);
+        if (recentStart != null) {
+            Totals recent = computeRates(recentStart);
+            Totals overall = computeRates(idleSamples.getLast());
+            long change = Math.abs(recent.latencyMillis() - overall.latencyMillis());
+            baselinePerSecond = change > MAX_CONCURRENCY_CHANGE * overall.latencyMillis() ? recent : overall;
+        }
+    }
+
+    private Totals computeRates(Sample start) {
+        Sample end = idleSamples.getFirst();
+        return end.totals.subtract(start.totals).multiply(1e3 / (end.timeMillis - start.timeMillis));
     }
 }
