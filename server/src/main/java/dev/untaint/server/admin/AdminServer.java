@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.selection.SelectionException;
 import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.metrics.MetricsPage;
@@ -40,11 +41,14 @@ public final class AdminServer implements AutoCloseable {
 
     private final NodeReplicas replicas;
     private final AdminServices services;
+    private final ScanThreads scans = new ScanThreads();
+    private final Reports reports;
     private final Javalin server;
 
     public AdminServer(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         this.replicas = replicas;
         services = AdminServices.create(replicas, cluster);
+        reports = new Reports(services);
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
@@ -80,9 +84,9 @@ public final class AdminServer implements AutoCloseable {
                         .result(replicas.createMetricsPage().toBytes()));
         routes.get("/health/ready", this::checkReady);
         new RepairEndpoints(services).register(routes);
-        new GroupReportEndpoints(services).register(routes);
-        new ReportEndpoints(services).register(routes);
-        new WorklistEndpoints(services).register(routes);
+        new GroupReportEndpoints(services, scans).register(routes);
+        new ReportEndpoints(services, reports).register(routes);
+        new WorklistEndpoints(services, reports).register(routes);
         new ContainmentEndpoints(services).register(routes);
         new ResubmissionEndpoints(services).register(routes);
         new ResubmissionLists(services).register(routes);
@@ -153,6 +157,12 @@ public final class AdminServer implements AutoCloseable {
                     case INVALID -> ApiException.createInvalid(String.valueOf(error.getMessage()));
                     case EXPIRED -> ApiException.createExpired(String.valueOf(error.getMessage()));
                 };
+            case ReportException error ->
+                switch (error.getReason()) {
+                    case NOT_FOUND -> ApiException.createNotFound(String.valueOf(error.getMessage()));
+                    case EXPIRED -> ApiException.createExpired(String.valueOf(error.getMessage()));
+                    case UNAVAILABLE -> ApiException.createUnavailable(String.valueOf(error.getMessage()));
+                };
             case MismatchedInputException error
             when !error.getPath().isEmpty() ->
                 ApiException.createInvalid(error.getPath().stream()
@@ -171,6 +181,8 @@ public final class AdminServer implements AutoCloseable {
     @Override
     public void close() {
         server.stop();
-        services.close();
+        reports.close();
+        scans.close();
+        services.leaders().close();
     }
 }

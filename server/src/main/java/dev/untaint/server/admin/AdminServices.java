@@ -3,6 +3,7 @@ package dev.untaint.server.admin;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
@@ -17,35 +18,22 @@ import tools.jackson.databind.JsonNode;
 
 /** What the endpoints of one node share. Every part is thread-safe. */
 record AdminServices(
-        NodeReplicas replicas,
-        LocalReplicas local,
-        LeaderClient leaders,
-        Routing routing,
-        GroupCalls groups,
-        ScanThreads scans,
-        Reports reports)
-        implements AutoCloseable {
+        NodeReplicas replicas, LocalReplicas local, LeaderClient leaders, Routing routing, GroupCalls groups) {
     static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
         Routing routing = new Routing(replicas.getContext(), local, leaders);
-        GroupCalls groups = new GroupCalls(routing, leaders);
-        return new AdminServices(
-                replicas,
-                local,
-                leaders,
-                routing,
-                groups,
-                new ScanThreads(),
-                new Reports(
-                        local,
-                        groups,
-                        replicas.getDataDirectory(),
-                        replicas.getContext().tracerBudget()));
+        return new AdminServices(replicas, local, leaders, routing, new GroupCalls(routing, leaders));
     }
 
     ReportMemory createReportMemory() {
         return new ReportMemory(replicas.getContext().tracerBudget());
+    }
+
+    /** Reads the closure of the call's repair, or throws why this node cannot serve it. */
+    GroupClosure readClosure(Context context) {
+        long repairId = Parameters.getRepairId(context);
+        return local.readGroup(group -> GroupClosure.read(replicas.getContext().getGroup(), group, repairId));
     }
 
     /** Opens the history of this node's group, or throws 503 if the node does not lead it. */
@@ -77,12 +65,5 @@ record AdminServices(
         if (service != null) {
             getOwner(service, "");
         }
-    }
-
-    @Override
-    public void close() {
-        reports.close();
-        scans.close();
-        leaders.close();
     }
 }

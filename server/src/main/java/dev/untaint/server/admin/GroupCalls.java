@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -23,7 +24,7 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Collects the parts of an answer from the leaders of the log groups. Thread-safe. */
-final class GroupCalls {
+public final class GroupCalls {
     private static final ObjectReader ROW_READER =
             Json.MAPPER.readerFor(ObjectNode.class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -44,7 +45,7 @@ final class GroupCalls {
         return routing.getGroupCount();
     }
 
-    <T> T get(int group, String target, Class<T> type, Duration timeout) throws IOException {
+    public <T> T get(int group, String target, Class<T> type, Duration timeout) throws IOException {
         try (InputStream body = leaders.get(group, Routing.addGroup(target, group), timeout)) {
             return Json.MAPPER.readValue(body, type);
         }
@@ -76,7 +77,8 @@ final class GroupCalls {
     }
 
     /** Passes the rows of one group's list to {@code sink}. The call is a POST if it has a {@code request}. */
-    void forEachRow(int group, String target, @Nullable Object request, Consumer<ObjectNode> sink) throws IOException {
+    public void forEachRow(int group, String target, @Nullable Object request, Consumer<ObjectNode> sink)
+            throws IOException {
         String method = request == null ? "GET" : "POST";
         try (InputStream body = leaders.call(
                         group, method, Routing.addGroup(target, group), request, LeaderClient.LONG_TIMEOUT);
@@ -88,7 +90,7 @@ final class GroupCalls {
     }
 
     /** Returns the rows of the lists of all groups, in any order. */
-    Lists.RowSource merge(String target) {
+    public Lists.RowSource merge(String target) {
         return sink -> interleave(target, null, sink);
     }
 
@@ -101,25 +103,16 @@ final class GroupCalls {
         });
     }
 
-    private void forEachBlock(int group, long repairId, String part, Consumer<RowBlock> sink) throws IOException {
-        String target = Routing.addGroup(GroupReportEndpoints.getBlocksPath(repairId, part), group);
-        try (InputStream body = leaders.get(group, target, LeaderClient.LONG_TIMEOUT)) {
-            RowBlock.readAll(body, sink);
-        }
-    }
-
-    /** Returns the blocks of the {@code part} of all groups, in any order. */
-    RowBlock.Source mergeBlocks(long repairId, String part) {
-        return mergeBlocks(repairId, part, _ -> true);
-    }
-
-    /** The same for the groups that {@code isSelected} accepts. */
-    RowBlock.Source mergeBlocks(long repairId, String part, IntPredicate isSelected) {
+    /** Returns the blocks of the groups that {@code isSelected} accepts, in any order. */
+    ReportBlock.Source mergeBlocks(String target, IntPredicate isSelected) {
         return sink -> {
-            Consumer<RowBlock> sharedSink = synchronize(sink);
+            Consumer<ReportBlock> sharedSink = synchronize(sink);
             callAll(group -> {
                 if (isSelected.test(group)) {
-                    forEachBlock(group, repairId, part, sharedSink);
+                    try (InputStream body =
+                            leaders.get(group, Routing.addGroup(target, group), LeaderClient.LONG_TIMEOUT)) {
+                        ReportBlock.readAll(body, sharedSink);
+                    }
                 }
                 return group;
             });

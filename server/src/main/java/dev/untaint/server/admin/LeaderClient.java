@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the admin API of a group's leader. A node that does not lead answers a forwarded call with 503, so the client
  * tries the replicas in turn, starting with the one that answered last. Thread-safe.
  */
-final class LeaderClient implements AutoCloseable {
+public final class LeaderClient implements AutoCloseable {
     /** Names the metadata group wherever a log group's number is expected. */
     static final int COORDINATOR = -1;
 
@@ -81,7 +81,7 @@ final class LeaderClient implements AutoCloseable {
     }
 
     /** Returns the body of a successful GET with this node's own token, or throws the error. */
-    InputStream get(int group, String target, Duration timeout) throws IOException {
+    public InputStream get(int group, String target, Duration timeout) throws IOException {
         return call(group, "GET", target, null, timeout);
     }
 

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the admin API's threads ask this node's state machines, which live on the owner thread. */
-final class LocalReplicas {
+public final class LocalReplicas {
     private static final long TIMEOUT_SECONDS = 5;
 
     /** A deposed coordinator delays a call for at most this long, before the call goes to the other replicas. */

@@ -11,6 +11,7 @@ import dev.untaint.core.selection.Resolution;
 import dev.untaint.core.selection.SelectorResolver;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.RepairStatusJson;
 import dev.untaint.server.admin.format.SelectorJson;
 import io.javalin.config.RoutesConfig;
@@ -77,14 +78,6 @@ final class RepairEndpoints {
         Handler getStatus = routing.onCoordinator(
                 LeaderClient.SHORT_TIMEOUT, context -> respondWithStatus(context, findStatus(context)));
         routes.get("/v1/repairs/{id}", context -> getStatusOrBlocked(context, getStatus));
-    }
-
-    static long getRepairId(Context context) {
-        try {
-            return Long.parseLong(context.pathParam("id"));
-        } catch (NumberFormatException _) {
-            throw ApiException.createNotFound("repair " + context.pathParam("id") + " does not exist");
-        }
     }
 
     private static SelectorJson requireSelector(@Nullable SelectorJson selector) {
@@ -182,7 +175,7 @@ final class RepairEndpoints {
     }
 
     private void cancelRepair(Context context) {
-        long id = getRepairId(context);
+        long id = Parameters.getRepairId(context);
         boolean onlyIfPlanned =
                 context.bodyAsBytes().length > 0 && Json.readBody(context, CancelRequest.class).onlyIfPlanned;
         String reason = "cancelled by " + AccessControl.getIdentity(context).name();
@@ -216,7 +209,7 @@ final class RepairEndpoints {
     }
 
     private RepairStatus findStatus(Context context) {
-        return local.getStatus(getRepairId(context));
+        return local.getStatus(Parameters.getRepairId(context));
     }
 
     /** Waits for an election. After that, no repair can make progress, so it shows as blocked on the metadata group. */
@@ -240,13 +233,13 @@ final class RepairEndpoints {
                     leaders.get(LeaderClient.COORDINATOR, context.path() + "/replica", LeaderClient.SHORT_TIMEOUT)) {
                 Json.respond(context, Json.MAPPER.readTree(body));
             } catch (ApiException _) {
-                Json.respond(context, RepairStatusJson.createWithoutQuorum(getRepairId(context)));
+                Json.respond(context, RepairStatusJson.createWithoutQuorum(Parameters.getRepairId(context)));
             }
         }
     }
 
     private void getReplicaStatus(Context context) {
-        RepairStatus status = local.findFollowerStatus(getRepairId(context))
+        RepairStatus status = local.findFollowerStatus(Parameters.getRepairId(context))
                 .orElseThrow(() -> ApiException.createUnavailable("this node does not know the repair"));
         Json.respond(
                 context,

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.report.ReportPart;
 import dev.untaint.server.admin.format.RequestRows;
 import java.util.List;
 
@@ -25,6 +26,10 @@ enum RepairList {
 
     String getPath() {
         return path;
+    }
+
+    ReportPart getPart() {
+        return this == REQUESTS ? ReportPart.MEMBERS : ReportPart.valueOf(name());
     }
 
     List<String> getColumns() {

@@ -1,9 +1,14 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.exposed.ExposedList;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
+import dev.untaint.server.admin.format.RowJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +33,7 @@ final class Report implements AutoCloseable {
     record Subject(long repairId, boolean committed, int epoch) {}
 
     private interface SectionBuilder<T> {
-        T build(RowBlock.Source blocks, Callable<RowFile> files, ReportMemory memory) throws Exception;
+        T build(ReportBlock.Source blocks, Callable<RowFile> files, ReportMemory memory) throws Exception;
     }
 
     private final Subject subject;
@@ -37,7 +42,7 @@ final class Report implements AutoCloseable {
     private final ReportSection<Result<RequestsSection>> requests;
     private final ReportSection<Result<ChangesSection>> changes;
     private final ReportSection<Result<RowFile>> exposed;
-    private final ReportSection<Worklist> worklist;
+    private final ReportSection<WorklistSection> worklist;
     private List<Object> worklistVersion = List.of();
 
     Report(Subject subject, long createdMillis, ReportSources sources) {
@@ -45,13 +50,13 @@ final class Report implements AutoCloseable {
         this.createdMillis = createdMillis;
         this.sources = sources;
         requests = createSection(
-                "members", (blocks, files, memory) -> RequestsSection.build(blocks, files.call(), memory));
-        changes = createSection("preview", (blocks, files, _) -> ChangesSection.build(blocks, files));
-        exposed = createSection("exposed", this::buildExposed);
+                ReportPart.MEMBERS, (blocks, files, memory) -> RequestsSection.build(blocks, files.call(), memory));
+        changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
+        exposed = createSection(ReportPart.EXPOSED, this::buildExposed);
         worklist = new ReportSection<>(
                 sources.directory(),
                 sources.budget(),
-                (files, memory) -> Worklist.build(sources.groups(), subject.repairId, files.call(), memory));
+                (files, memory) -> WorklistSection.build(sources.groups(), subject.repairId, files.call(), memory));
     }
 
     Subject getSubject() {
@@ -90,14 +95,14 @@ final class Report implements AutoCloseable {
     }
 
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
-    Worklist getWorklist(List<Object> version) throws InterruptedException {
+    WorklistSection getWorklist(List<Object> version) throws InterruptedException {
         discardOutdatedWorklist(version);
         return worklist.getResult(POLL_TIMEOUT);
     }
 
     /** Each computation is served at least once, so a running resubmission cannot starve the callers. */
     private synchronized void discardOutdatedWorklist(List<Object> version) {
-        Worklist served = worklist.findServedResult();
+        WorklistSection served = worklist.findServedResult();
         if (served != null && !version.equals(worklistVersion)) {
             worklist.discardResult(served);
         }
@@ -107,14 +112,14 @@ final class Report implements AutoCloseable {
     }
 
     /** Has each section computed again that lacks the answer of a shard which answers now. */
-    void retrySilentShards() throws InterruptedException {
-        retrySilentShards(changes);
-        retrySilentShards(exposed);
+    void retryUnresponsiveShards() throws InterruptedException {
+        retryUnresponsiveShards(changes);
+        retryUnresponsiveShards(exposed);
     }
 
-    private <T> void retrySilentShards(ReportSection<Result<T>> section) throws InterruptedException {
+    private <T> void retryUnresponsiveShards(ReportSection<Result<T>> section) throws InterruptedException {
         Result<T> served = section.findServedResult();
-        if (served != null && sources.isAnyAnswering(served.gaps.getSilentShardNames())) {
+        if (served != null && sources.isAnyResponsive(served.gaps.getUnresponsiveShardNames())) {
             section.discardResult(served);
         }
     }
@@ -134,7 +139,7 @@ final class Report implements AutoCloseable {
             requests.start();
             json.set("changes", summarizeSection(changes, ChangesSection::summary));
             exposed.start();
-            json.set("requests", summarizeSection(requests, RequestsSection::summary));
+            json.set("requests", summarizeSection(requests, RequestsSection::describeSummary));
             json.set("exposed", summarizeSection(exposed, rows -> Map.of("total", rows.getRowCount())));
             return json.put("ready", true);
         } catch (ApiException error) {
@@ -153,17 +158,17 @@ final class Report implements AutoCloseable {
     private static <T> ObjectNode summarizeSection(ReportSection<Result<T>> section, Function<T, Object> getSummary)
             throws InterruptedException {
         Result<T> result = section.getResult(POLL_TIMEOUT.dividedBy(3));
-        return result.gaps.annotateJson(getSummary.apply(result.value));
+        return RowJson.addGaps(getSummary.apply(result.value), result.gaps);
     }
 
-    private <T> ReportSection<Result<T>> createSection(String part, SectionBuilder<T> builder) {
+    private <T> ReportSection<Result<T>> createSection(ReportPart part, SectionBuilder<T> builder) {
         return new ReportSection<>(sources.directory(), sources.budget(), (files, memory) -> {
             ReportGaps gaps = new ReportGaps();
             return new Result<>(builder.build(gaps.extractFrom(sources.readPart(subject, part)), files, memory), gaps);
         });
     }
 
-    private RowFile buildExposed(RowBlock.Source source, Callable<RowFile> files, ReportMemory memory)
+    private RowFile buildExposed(ReportBlock.Source source, Callable<RowFile> files, ReportMemory memory)
             throws Exception {
         try (SpooledBlocks blocks = SpooledBlocks.readAll(source, sources.directory())) {
             RowFile rows = files.call();

@@ -2,6 +2,12 @@ package dev.untaint.server.admin;
 
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.exposed.ExposedList;
+import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -9,6 +15,7 @@ import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.RowFile;
+import dev.untaint.server.admin.format.RowJson;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -37,7 +44,7 @@ final class ReportEndpoints {
                                     Stream.of(EffectStatus.values()),
                                     Stream.of(InspectionMessage.EffectState.values())))
                             .stream(),
-                    Stream.of("not_evaluated"))
+                    Stream.of(ReportRow.Effect.NOT_EVALUATED))
             .toList();
 
     /** Produces the JSON of each row of a list. */
@@ -51,12 +58,12 @@ final class ReportEndpoints {
     private final GroupCalls groups;
     private final Reports reports;
 
-    ReportEndpoints(AdminServices services) {
+    ReportEndpoints(AdminServices services, Reports reports) {
         this.services = services;
         leaders = services.leaders();
         routing = services.routing();
         groups = services.groups();
-        reports = services.reports();
+        this.reports = reports;
     }
 
     void register(RoutesConfig routes) {
@@ -104,21 +111,21 @@ final class ReportEndpoints {
     }
 
     private void getSummary(Context context) throws InterruptedException {
-        Report report = reports.getReport(RepairEndpoints.getRepairId(context), Parameters.isTrue(context, "refresh"));
-        report.retrySilentShards();
+        Report report = reports.getReport(Parameters.getRepairId(context), Parameters.isTrue(context, "refresh"));
+        report.retryUnresponsiveShards();
         Json.respond(context, report.createSummary());
     }
 
     private void readPage(Context context, RepairList list) throws Exception {
         int limit = Lists.getLimit(context);
         String cursor = context.queryParam("cursor");
-        Report report = reports.getReport(RepairEndpoints.getRepairId(context), false);
+        Report report = reports.getReport(Parameters.getRepairId(context), false);
         if (cursor == null) {
-            report.retrySilentShards();
+            report.retryUnresponsiveShards();
         }
         Report.Result<RowFile> rows = report.getRows(list);
         Lists.Page page = rows.value().readPage(cursor, limit, Parameters.createFilter(context, list.getFilters()));
-        ObjectNode json = rows.gaps().annotateJson(page).put("as_of", report.formatCreationTime());
+        ObjectNode json = RowJson.addGaps(page, rows.gaps()).put("as_of", report.formatCreationTime());
         if (list == RepairList.REQUESTS) {
             json.put(
                     "default_max_tainted_requests",
@@ -128,15 +135,15 @@ final class ReportEndpoints {
     }
 
     private void streamList(Context context, RepairList list) throws Exception {
-        long repairId = RepairEndpoints.getRepairId(context);
+        long repairId = Parameters.getRepairId(context);
         boolean needsRows = needsRows(context, list);
         // No group alone can describe the members, so one group's part of the requests has only their ids.
         boolean isGroupPart =
                 !needsRows && Routing.isGroupCall(context) && list != RepairList.EXPOSED && list != RepairList.UNDONE;
         boolean hasMembers = list == RepairList.UNDONE || (list == RepairList.REQUESTS && !isGroupPart);
-        RowBlock.Source parts = groups.mergeBlocks(
-                repairId,
-                list == RepairList.REQUESTS && hasMembers ? "members" : list.getPath(),
+        ReportPart part = list == RepairList.REQUESTS && !hasMembers ? ReportPart.MEMBER_IDS : list.getPart();
+        ReportBlock.Source parts = groups.mergeBlocks(
+                GroupReportEndpoints.getPath(repairId, part.name()),
                 isGroupPart ? routing.selectGroups(context) : _ -> true);
         ReportGaps gaps = new ReportGaps();
         try (SpooledBlocks blocks = SpooledBlocks.readAll(
@@ -144,14 +151,14 @@ final class ReportEndpoints {
                         services.replicas().getDataDirectory());
                 ReportMemory memory = services.createReportMemory()) {
             AuditEndpoints.recordExport(leaders, context, repairId, list.getPath());
-            gaps.setHeaders(context);
+            RowJson.setGapHeaders(context, gaps);
             LineSource lines = sink -> {
                 if (list == RepairList.EXPOSED) {
                     ExposedList.forEachLine(blocks, memory, sink);
                 } else if (hasMembers) {
-                    MemberList.forEachLine(blocks, memory, new MemberList.Observer() {}, sink);
+                    MemberList.forEachLine(blocks, memory, new MemberList.Observer() {}, RowJson::encodeRow, sink);
                 } else {
-                    blocks.forEachBlock(block -> block.forEachLine(sink));
+                    blocks.forEachRowBlock(block -> block.forEachLine(sink));
                 }
             };
             if (needsRows) {
@@ -163,7 +170,7 @@ final class ReportEndpoints {
     }
 
     /** Returns {@code parts}, which fail with 503 if they would show a part of the commit as the whole. */
-    private RowBlock.Source requireStableRepair(RowBlock.Source parts, long repairId, RepairList list) {
+    private ReportBlock.Source requireStableRepair(ReportBlock.Source parts, long repairId, RepairList list) {
         return sink -> {
             JsonNode status = requireClosure(leaders, repairId);
             boolean committed = status.hasNonNull("epoch");

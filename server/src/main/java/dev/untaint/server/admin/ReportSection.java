@@ -1,6 +1,7 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.trace.MemoryBudgetException;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
@@ -66,6 +67,9 @@ final class ReportSection<T> implements AutoCloseable {
         } catch (ExecutionException failure) {
             discardFailed(started);
             if (failure.getCause() instanceof ApiException error) {
+                throw error;
+            }
+            if (failure.getCause() instanceof ReportException error) {
                 throw error;
             }
             if (failure.getCause() instanceof MemoryBudgetException error) {

@@ -4,6 +4,8 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.server.admin.format.ApiException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,22 +35,22 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
      * Returns the blocks of all groups. Reading them waits while the repair is being traced, and while its shards write
      * their records. It ends with 202 once {@code subject} is outdated, since the groups' parts may then disagree.
      */
-    RowBlock.Source readPart(Report.Subject subject, String part) {
+    ReportBlock.Source readPart(Report.Subject subject, ReportPart part) {
         return sink -> {
             while (!isReadable(subject)) {
                 Thread.sleep(CLOSURE_POLL_INTERVAL);
             }
-            groups.mergeBlocks(subject.repairId(), part).forEachBlock(sink);
+            GroupReportEndpoints.mergeParts(groups, subject.repairId(), part).forEachBlock(sink);
             requireCurrent(subject);
         };
     }
 
-    boolean isAnyAnswering(Set<String> shardNames) throws InterruptedException {
+    boolean isAnyResponsive(Set<String> shardNames) throws InterruptedException {
         try {
             return !shardNames.isEmpty()
                     && groups
                             .getFromAll(
-                                    GroupReportEndpoints.ANSWERING_SHARDS_PATH,
+                                    GroupReportEndpoints.RESPONSIVE_SHARDS_PATH,
                                     String[].class,
                                     LeaderClient.LONG_TIMEOUT)
                             .stream()

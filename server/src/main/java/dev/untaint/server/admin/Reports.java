@@ -1,7 +1,6 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import java.nio.file.Path;
+import dev.untaint.server.replica.NodeReplicas;
 import java.util.LinkedHashMap;
 
 /**
@@ -16,8 +15,13 @@ final class Reports implements AutoCloseable {
     /** The least recently used report is first. */
     private final LinkedHashMap<Long, Report> reports = new LinkedHashMap<>();
 
-    Reports(LocalReplicas local, GroupCalls groups, Path directory, MemoryBudget budget) {
-        sources = new ReportSources(local, groups, directory, budget);
+    Reports(AdminServices services) {
+        NodeReplicas replicas = services.replicas();
+        sources = new ReportSources(
+                services.local(),
+                services.groups(),
+                replicas.getDataDirectory(),
+                replicas.getContext().tracerBudget());
     }
 
     /** Returns the report of a repair. With {@code refresh}, one that is not being computed is replaced. */

@@ -5,6 +5,7 @@ import dev.untaint.core.coordinator.ResubmissionStatus;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Parameters;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.List;
@@ -51,7 +52,7 @@ final class ResubmissionEndpoints {
         if (rate < 0 || rate > MAX_RATE) {
             throw ApiException.createInvalid("requests_per_second must be in 0.." + MAX_RATE + ", but is " + rate);
         }
-        long id = RepairEndpoints.getRepairId(context);
+        long id = Parameters.getRepairId(context);
         String details =
                 rate + " requests per second and shard" + (request.retryFailed ? ", retrying failed ones" : "");
         local.submit(
@@ -64,7 +65,7 @@ final class ResubmissionEndpoints {
     }
 
     private void respondWithStatus(Context context) {
-        long id = RepairEndpoints.getRepairId(context);
+        long id = Parameters.getRepairId(context);
         long undoneCount = local.getStatus(id).counts().taintedRequests();
         ResubmissionStatus status = local.readPolicy(policy -> Optional.ofNullable(policy.findResubmissionStatus(id)))
                 .orElse(null);

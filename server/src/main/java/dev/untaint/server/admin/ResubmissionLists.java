@@ -6,6 +6,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
@@ -73,7 +74,7 @@ final class ResubmissionLists {
         routes.get(
                 AccessControl.INTERNAL_PATH + "repairs/{id}/" + name,
                 services.routing().asGroupList(context -> {
-                    GroupClosure source = GroupClosure.read(services, context);
+                    GroupClosure source = services.readClosure(context);
                     return json -> source.forEachRecord(type, (shard, record) -> {
                         ObjectNode row = convert.apply(shard, record);
                         if (row != null) {
@@ -89,7 +90,7 @@ final class ResubmissionLists {
         Parameters.checkChoice(context, "kind", Json.formatConstants(Stream.of(WithheldKind.values())));
         Parameters.checkChoice(context, "reason", REASONS);
         Predicate<JsonNode> filter = services.createFilter(context, columns);
-        long repairId = RepairEndpoints.getRepairId(context);
+        long repairId = Parameters.getRepairId(context);
         if (Lists.isPaged(context)) {
             throw ApiException.createInvalid("the list " + name + " has no pages; omit limit and cursor");
         }

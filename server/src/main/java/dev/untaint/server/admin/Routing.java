@@ -17,7 +17,7 @@ import org.apache.commons.io.output.CloseShieldOutputStream;
 import tools.jackson.core.JsonGenerator;
 
 /** Wraps handlers so that they run where their data is: on the coordinator, or on the leaders of the log groups. */
-final class Routing {
+public final class Routing {
     /** Writes the lines of one log group. */
     interface ListWriter {
         void write(JsonGenerator json) throws Exception;

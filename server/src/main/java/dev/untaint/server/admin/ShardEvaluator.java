@@ -8,6 +8,7 @@ import dev.untaint.core.message.InspectionMessage.Inspected;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.report.scan.ShardEvaluation;
 import dev.untaint.server.replica.ShardInspector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * one background thread on this, and the shards work, or time out, in parallel. A shard that stays silent is not
  * asked again, and its results are null. One thread uses this at a time, and runs the callbacks.
  */
-final class ShardEvaluator {
+final class ShardEvaluator implements ShardEvaluation {
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_BATCH_ITEMS = 1_024;
@@ -50,7 +51,7 @@ final class ShardEvaluator {
     private record SentBatch(Batch batch, CompletableFuture<Optional<Inspected>> answer) {}
 
     private final ShardInspector inspections;
-    private final Set<ShardInfo> silentShards = new LinkedHashSet<>();
+    private final Set<ShardInfo> unresponsiveShards = new LinkedHashSet<>();
     private final Set<ShardInfo> shardsWithoutRules = new HashSet<>();
     private final Map<ShardInfo, Batch> batches = new LinkedHashMap<>();
     private final Map<ShardInfo, SentBatch> sentBatches = new LinkedHashMap<>();
@@ -68,32 +69,36 @@ final class ShardEvaluator {
         });
     }
 
-    boolean mayHaveRules(ShardInfo shard) {
+    @Override
+    public boolean mayHaveRules(ShardInfo shard) {
         return !shardsWithoutRules.contains(shard);
     }
 
-    /** Returns the shards that were asked for a result and gave none. */
-    Set<ShardInfo> getSilentShards() {
-        return silentShards;
+    @Override
+    public Set<ShardInfo> getUnresponsiveShards() {
+        return unresponsiveShards;
     }
 
-    /** {@code retainedBytes} is the memory that {@code callback} holds until it is called. */
-    void evaluateKey(ShardInfo shard, KeyPreview key, long retainedBytes, Consumer<@Nullable KeyResult> callback) {
+    @Override
+    public void evaluateKey(
+            ShardInfo shard, KeyPreview key, long retainedBytes, Consumer<@Nullable KeyResult> callback) {
         Batch batch = batches.computeIfAbsent(shard, _ -> new Batch());
         batch.keys.add(key);
         batch.keyCallbacks.add(callback);
         addBytes(shard, batch, retainedBytes + Codecs.get(KeyPreview.class).encode(key).length);
     }
 
-    void evaluateEffect(ShardInfo shard, FeedItem.MemberEffect effect, Consumer<@Nullable EffectState> callback) {
+    @Override
+    public void evaluateEffect(
+            ShardInfo shard, FeedItem.MemberEffect effect, Consumer<@Nullable EffectState> callback) {
         Batch batch = batches.computeIfAbsent(shard, _ -> new Batch());
         batch.effects.add(new EffectPreview(effect.effectId(), effect.type()));
         batch.effectCallbacks.add(callback);
         addBytes(shard, batch, effect.payload().length);
     }
 
-    /** Calls all remaining callbacks. */
-    void flush() {
+    @Override
+    public void flush() {
         batches.forEach(this::sendBatch);
         // A silent shard that was only sent an empty batch is not waited for.
         sentBatches.values().removeIf(sent -> sent.batch.getItemCount() == 0);
@@ -119,7 +124,7 @@ final class ShardEvaluator {
                 shard,
                 new SentBatch(
                         batch,
-                        silentShards.contains(shard)
+                        unresponsiveShards.contains(shard)
                                 ? CompletableFuture.completedFuture(Optional.empty())
                                 : inspections.inspect(shard.id(), false, batch.keys, batch.effects, BATCH_TIMEOUT)));
     }
@@ -133,7 +138,7 @@ final class ShardEvaluator {
         Batch batch = sent.batch;
         Inspected answer = sent.answer.join().orElse(null);
         if (answer == null) {
-            silentShards.add(shard);
+            unresponsiveShards.add(shard);
         }
         for (int index = 0; index < batch.keys.size(); index++) {
             batch.keyCallbacks

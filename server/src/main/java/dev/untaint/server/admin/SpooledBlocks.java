@@ -1,19 +1,20 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.server.admin.format.Spool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** All blocks of a list, which can be read repeatedly. Any failure of a group precedes the first row. */
-final class SpooledBlocks implements RowBlock.Source, AutoCloseable {
+final class SpooledBlocks implements ReportBlock.Source, AutoCloseable {
     private final Spool spool;
 
     private SpooledBlocks(Spool spool) {
         this.spool = spool;
     }
 
-    static SpooledBlocks readAll(RowBlock.Source source, Path directory) throws Exception {
+    static SpooledBlocks readAll(ReportBlock.Source source, Path directory) throws Exception {
         Spool spool = new Spool(directory);
         try {
             source.forEachBlock(block -> {
@@ -28,8 +29,8 @@ final class SpooledBlocks implements RowBlock.Source, AutoCloseable {
     }
 
     @Override
-    public void forEachBlock(Consumer<RowBlock> sink) throws IOException {
-        RowBlock.readAll(spool.openInput(), sink);
+    public void forEachBlock(Consumer<ReportBlock> sink) throws IOException {
+        ReportBlock.readAll(spool.openInput(), sink);
     }
 
     @Override

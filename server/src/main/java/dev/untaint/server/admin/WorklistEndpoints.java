@@ -5,6 +5,8 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.report.worklist.Worklist;
+import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
@@ -50,8 +52,10 @@ final class WorklistEndpoints {
 
     private final AdminServices services;
     private final LocalReplicas local;
+    private final Reports reports;
 
-    WorklistEndpoints(AdminServices services) {
+    WorklistEndpoints(AdminServices services, Reports reports) {
+        this.reports = reports;
         this.services = services;
         local = services.local();
     }
@@ -66,13 +70,12 @@ final class WorklistEndpoints {
         routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
     }
 
-    private Worklist getWorklist(Context context) throws InterruptedException {
-        long repairId = RepairEndpoints.getRepairId(context);
+    private WorklistSection getWorklist(Context context) throws InterruptedException {
+        long repairId = Parameters.getRepairId(context);
         if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
             throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
         }
-        return services.reports()
-                .getReport(repairId, false)
+        return reports.getReport(repairId, false)
                 .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)));
     }
 
@@ -81,17 +84,19 @@ final class WorklistEndpoints {
     }
 
     private List<SignOff> listSignOffs(Context context) {
-        long repairId = RepairEndpoints.getRepairId(context);
+        long repairId = Parameters.getRepairId(context);
         return local.readCoordinator(
                 coordinator -> coordinator.getAdminRecords().listSignOffs(repairId));
     }
 
     private void getSummary(Context context) throws InterruptedException {
-        Json.respond(context, createView(context, getWorklist(context)).createSummary());
+        Json.respond(
+                context, createView(context, getWorklist(context).worklist()).createSummary());
     }
 
     private void listItems(Context context) throws Exception {
-        WorklistView view = createView(context, getWorklist(context));
+        WorklistSection section = getWorklist(context);
+        WorklistView view = createView(context, section.worklist());
         Parameters.checkChoice(context, "status", Worklist.STATUSES);
         boolean open = Parameters.isTrue(context, "open");
         boolean anyState = context.queryParam("open") == null;
@@ -101,7 +106,7 @@ final class WorklistEndpoints {
             local.submit(
                     context,
                     AuditEntry.EXPORT,
-                    "repair " + RepairEndpoints.getRepairId(context),
+                    "repair " + Parameters.getRepairId(context),
                     "worklist",
                     new MetadataCommand.Barrier());
         }
@@ -109,7 +114,7 @@ final class WorklistEndpoints {
                         RepairList.EFFECTS.getColumns().stream(),
                         Stream.of("sign_off/actor", "sign_off/time", "sign_off/note", "later_sign_offs"))
                 .toList();
-        Lists.respond(context, columns, (cursor, limit) -> view.readPage(cursor, limit, filter));
+        Lists.respond(context, columns, (cursor, limit) -> section.readPage(view, cursor, limit, filter));
     }
 
     private void signOff(Context context) throws InterruptedException {
@@ -117,7 +122,7 @@ final class WorklistEndpoints {
         String note = validate(request);
         Worklist worklist;
         try {
-            worklist = getWorklist(context);
+            worklist = getWorklist(context).worklist();
         } catch (ApiException error) {
             // A 202 would say that the sign-off was accepted.
             throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
@@ -143,7 +148,7 @@ final class WorklistEndpoints {
                 ? selectCategories(request, view, earlier.stream().filter(isSame))
                 : List.of();
         if (effectIds.length > 0 || !categories.isEmpty()) {
-            long repairId = RepairEndpoints.getRepairId(context);
+            long repairId = Parameters.getRepairId(context);
             SignOff signOff = new SignOff(repairId, actor, local.getClusterTimeMillis(), note, effectIds, categories);
             local.submit(
                     context,

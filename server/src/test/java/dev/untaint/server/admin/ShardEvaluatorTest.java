@@ -40,19 +40,19 @@ class ShardEvaluatorTest {
         ShardEvaluator evaluator = evaluateKeys(shards, 3_000);
 
         assertThat(evaluatedKeys).hasSize(SHARD_COUNT * 3_000).doesNotHaveDuplicates();
-        assertThat(evaluator.getSilentShards()).isEmpty();
+        assertThat(evaluator.getUnresponsiveShards()).isEmpty();
         assertThat(nowMillis).isEqualTo(3 * ANSWER_MILLIS);
     }
 
     @Test
-    void silentShardsTimeOutTogetherAndAreReportedOnlyIfTheyHaveWork() {
+    void unresponsiveShardsTimeOutTogetherAndAreReportedOnlyIfTheyHaveWork() {
         IntStream.range(1, SHARD_COUNT).forEach(silentShardIds::add);
 
         ShardEvaluator evaluator = evaluateKeys(shards.subList(0, 6), 3_000);
 
         assertThat(evaluatedKeys).hasSize(3_000);
         assertThat(unevaluatedCount).isEqualTo(5 * 3_000);
-        assertThat(evaluator.getSilentShards()).containsExactlyInAnyOrderElementsOf(shards.subList(1, 6));
+        assertThat(evaluator.getUnresponsiveShards()).containsExactlyInAnyOrderElementsOf(shards.subList(1, 6));
         assertThat(nowMillis).isLessThan(6_000);
     }
 

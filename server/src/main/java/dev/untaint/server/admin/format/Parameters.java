@@ -44,6 +44,14 @@ public final class Parameters {
         return Long.parseLong(text);
     }
 
+    public static long getRepairId(Context context) {
+        try {
+            return Long.parseLong(context.pathParam("id"));
+        } catch (NumberFormatException _) {
+            throw ApiException.createNotFound("repair " + context.pathParam("id") + " does not exist");
+        }
+    }
+
     public static long parseRequestId(String text) {
         long id = Ids.parseRequestId(text);
         if (id == Ids.NONE) {

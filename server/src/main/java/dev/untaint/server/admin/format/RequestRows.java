@@ -3,7 +3,6 @@ package dev.untaint.server.admin.format;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
-import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.core.selection.GroupHistory;
 import java.util.List;
@@ -70,11 +69,6 @@ public final class RequestRows {
         return row.hasNonNull(UNDOING_REPAIR_COLUMN)
                 ? Long.parseLong(Json.getText(row, UNDOING_REPAIR_COLUMN))
                 : GroupHistory.NO_REPAIR;
-    }
-
-    /** Makes {@code row} that of a member of a closure. */
-    public static ObjectNode addCause(ObjectNode row, long cause) {
-        return row.put("marked", cause == MemberBatch.MARKED).put("cause_request_id", Json.formatRequestId(cause));
     }
 
     public static boolean hasRootCall(JsonNode row) {

@@ -1,12 +1,16 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.change;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.RowBlock.Kind;
+import dev.untaint.core.report.block.TopField;
+import dev.untaint.core.report.scan.GroupClosure;
+import dev.untaint.core.report.scan.ShardAccess;
 import dev.untaint.core.trace.ClosurePreview;
 import dev.untaint.core.trace.ClosureScan;
 import dev.untaint.core.trace.ScanTasks;
-import dev.untaint.server.admin.RowBlock.Kind;
-import dev.untaint.server.replica.ShardInspector;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -17,25 +21,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists what a repair changes in one log group: from the shards' records once it has committed, and before that from a
  * replay of the closure, whose operations, rules and effects the shards evaluate. It runs once, in parallel tasks.
  */
-final class ChangeScan {
-    static final int TOP_FIELD_COUNT = 20;
-
-    /** A field that tainted members. */
-    record TopField(String service, String key, String field, long taintedRequests) {
-        /** The field that tainted most is first. Names decide ties, so that the order of the tasks does not. */
-        static final Comparator<TopField> ORDER = Comparator.comparingLong(TopField::taintedRequests)
-                .reversed()
-                .thenComparing(TopField::service)
-                .thenComparing(TopField::key)
-                .thenComparing(TopField::field);
-    }
+public final class ChangeScan {
+    /** A scan of all these also finds the top fields. */
+    public static final Set<Kind> SUMMARY_KINDS = Set.of(Kind.CHANGE, Kind.EFFECT, Kind.VIOLATION);
 
     /** {@code newKey} is the key of a compensation record, if that is the key's first. */
     private record ShardRecord(
@@ -45,39 +39,43 @@ final class ChangeScan {
 
     private final GroupClosure source;
     private final ClosureScan scan;
-    private final ShardInspector shards;
+    private final ShardAccess shards;
     private final Set<Kind> kinds;
-    private final Consumer<RowBlock> sink;
+    private final PartOutput output;
     private final NavigableSet<TopField> topFields = new TreeSet<>(TopField.ORDER);
-    private final Set<ShardInfo> silentShards = ConcurrentHashMap.newKeySet();
+    private final Set<ShardInfo> unresponsiveShards = ConcurrentHashMap.newKeySet();
 
-    ChangeScan(GroupClosure source, ClosureScan scan, ShardInspector shards, Set<Kind> kinds, Consumer<RowBlock> sink) {
+    public ChangeScan(GroupClosure source, ClosureScan scan, ShardAccess shards, Set<Kind> kinds, PartOutput output) {
         this.source = source;
         this.scan = scan;
-        this.shards = new SharedInspector(shards);
+        this.shards = shards;
         this.kinds = EnumSet.copyOf(kinds);
-        this.sink = sink;
+        this.output = output;
     }
 
-    void run() {
+    public void run() {
         if (source.committed()) {
             scanRecords();
         } else {
             scanPlan();
         }
-        ChangeRows rows = new ChangeRows(shards, kinds, sink);
-        silentShards.stream()
+        ChangeRows rows = new ChangeRows(shards, kinds, output);
+        unresponsiveShards.stream()
                 .sorted(Comparator.comparingInt(ShardInfo::id))
-                .forEach(
-                        shard -> rows.addViolation(shard, null, "not evaluated: " + ReportGaps.describeSilence(shard)));
-        silentShards.forEach(shard -> sink.accept(ReportGaps.createSilent(shard)));
-        topFields.forEach(rows::addTopField);
+                .forEach(shard ->
+                        rows.addViolation(shard, null, "not evaluated: " + new ReportBlock.Gap(shard).reason()));
+        unresponsiveShards.forEach(shard -> output.addBlock(new ReportBlock.Gap(shard)));
+        output.addBlock(new ReportBlock.TopFields(List.copyOf(topFields)));
         rows.finish();
+    }
+
+    private boolean ranksFields() {
+        return kinds.equals(SUMMARY_KINDS);
     }
 
     private void scanRecords() {
         // The replay is first, since only it can exceed the memory budget.
-        if (kinds.contains(Kind.TOP_FIELD) && source.isReplayable()) {
+        if (ranksFields() && source.isReplayable()) {
             ClosurePreview.visitKeys(scan, keys -> keys.forEach(this::rankFields));
         }
         ScanTasks.ChunkBuffer<ShardRecord> records =
@@ -115,14 +113,14 @@ final class ChangeScan {
     }
 
     private <T> void writeRows(ScanTasks.Results<T> results, BiConsumer<ChangeRows, T> action) {
-        ChangeRows rows = new ChangeRows(shards, kinds, sink);
+        ChangeRows rows = new ChangeRows(shards, kinds, output);
         results.forEach(result -> action.accept(rows, result));
-        silentShards.addAll(rows.finish());
+        unresponsiveShards.addAll(rows.finish());
     }
 
     private void rankFields(List<ClosurePreview.Field> fields) {
         for (ClosurePreview.Field field : fields) {
-            if (field.taintedRequests() > 0 && kinds.contains(Kind.TOP_FIELD)) {
+            if (field.taintedRequests() > 0 && ranksFields()) {
                 rankField(new TopField(field.shard().service(), field.key(), field.field(), field.taintedRequests()));
             }
         }
@@ -130,7 +128,7 @@ final class ChangeScan {
 
     private synchronized void rankField(TopField field) {
         topFields.add(field);
-        if (topFields.size() > TOP_FIELD_COUNT) {
+        if (topFields.size() > TopField.COUNT) {
             topFields.pollLast();
         }
     }

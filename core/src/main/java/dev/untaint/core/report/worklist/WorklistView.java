@@ -1,29 +1,20 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.worklist;
 
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.trace.BudgetedIdSet;
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.Lists;
-import dev.untaint.server.admin.format.RowFile;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A {@link Worklist} with its sign-offs, of which an effect may have several. Immutable. */
-final class WorklistView {
-    private final RowFile rows;
+public final class WorklistView {
     private final Map<Category, BudgetedIdSet> idsByCategory;
     private final Map<Category, LongArrayList> growingIdsByCategory;
     private final Long2ObjectOpenHashMap<List<Entry>> entriesById = new Long2ObjectOpenHashMap<>();
@@ -35,11 +26,9 @@ final class WorklistView {
     private record Entry(int index, SignOff signOff, boolean includesSigned) {}
 
     WorklistView(
-            RowFile rows,
             Map<Category, BudgetedIdSet> idsByCategory,
             Map<Category, LongArrayList> growingIdsByCategory,
             List<SignOff> signOffs) {
-        this.rows = rows;
         this.idsByCategory = idsByCategory;
         this.growingIdsByCategory = growingIdsByCategory;
         for (int index = 0; index < signOffs.size(); index++) {
@@ -84,7 +73,7 @@ final class WorklistView {
         }
     }
 
-    Worklist.Summary createSummary() {
+    public Worklist.Summary createSummary() {
         List<Worklist.CategoryCounts> categories = new ArrayList<>();
         idsByCategory.forEach((category, ids) -> categories.add(new Worklist.CategoryCounts(
                 category.service(),
@@ -94,13 +83,13 @@ final class WorklistView {
                 countOpen(category, ids),
                 growingIdsByCategory.containsKey(category))));
         return new Worklist.Summary(
-                rows.getRowCount(),
+                categories.stream().mapToLong(Worklist.CategoryCounts::total).sum(),
                 categories.stream().mapToLong(Worklist.CategoryCounts::open).sum(),
                 categories);
     }
 
     /** Returns what signs off the open effects of a category as it is now, or with {@code includesSigned} all. */
-    SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
+    public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
         long[] effectIds = growingIdsByCategory
                 .getOrDefault(counts.toCategory(), new LongArrayList())
                 .longStream()
@@ -111,7 +100,7 @@ final class WorklistView {
     }
 
     /** Returns the sign-offs of an effect, oldest first. */
-    List<SignOff> listSignOffs(long effectId, Category category) {
+    public List<SignOff> listSignOffs(long effectId, Category category) {
         List<SignOff> signOffs = new ArrayList<>();
         Stream.of(entriesById.getOrDefault(effectId, List.of()), entriesByCategory.getOrDefault(category, List.of()))
                 .flatMap(List::stream)
@@ -124,11 +113,6 @@ final class WorklistView {
         return signOffs;
     }
 
-    /** Returns a page whose rows have the members {@code sign_off}, which is the first, and {@code later_sign_offs}. */
-    Lists.Page readPage(@Nullable String cursor, int limit, Predicate<JsonNode> filter) throws IOException {
-        return rows.readPage(cursor, limit, row -> filter.test(addSignOffs(row)));
-    }
-
     private int countOpen(Category category, BudgetedIdSet ids) {
         return entriesByCategory.containsKey(category)
                 ? 0
@@ -138,18 +122,5 @@ final class WorklistView {
                                 .longStream()
                                 .filter(ids::contains)
                                 .count();
-    }
-
-    private ObjectNode addSignOffs(ObjectNode row) {
-        row.putNull("sign_off");
-        for (SignOff signOff : listSignOffs(Worklist.getEffectId(row), Worklist.getCategory(row))) {
-            ObjectNode json = row.hasNonNull("sign_off")
-                    ? row.withArrayProperty("later_sign_offs").addObject()
-                    : row.putObject("sign_off");
-            json.put("actor", signOff.actor())
-                    .put("time", Json.formatTime(signOff.timeMillis()))
-                    .put("note", signOff.note());
-        }
-        return row;
     }
 }

@@ -1,6 +1,7 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.member;
 
-import dev.untaint.server.admin.format.Json;
+import dev.untaint.core.report.block.ActivityCell;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,19 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Activity {
     private static final int MAX_BUCKET_SPAN = 120;
 
-    /** The counts of one handler in the bucket that contains {@code timeMillis}. */
-    record Cell(String service, String handler, long timeMillis, long requests, long markedRequests, long writes) {
-        Cell add(Cell other) {
-            return new Cell(
-                    service,
-                    handler,
-                    timeMillis,
-                    requests + other.requests,
-                    markedRequests + other.markedRequests,
-                    writes + other.writes);
-        }
-    }
-
     record HandlerCounts(String service, String handler, long requests, long markedRequests, long writes) {}
 
     record Series(String service, List<Long> requests, List<Long> writes) {}
@@ -39,38 +27,39 @@ final class Activity {
 
     private record CellKey(String service, String handler, long bucket) {}
 
-    private Map<CellKey, Cell> cells = new HashMap<>();
+    private Map<CellKey, ActivityCell> cells = new HashMap<>();
     private long bucketMillis = 1_000;
     private long minMillis = Long.MAX_VALUE;
     private long maxMillis = Long.MIN_VALUE;
 
-    void add(Cell cell) {
-        minMillis = Math.min(minMillis, cell.timeMillis);
-        maxMillis = Math.max(maxMillis, cell.timeMillis);
+    void add(ActivityCell cell) {
+        minMillis = Math.min(minMillis, cell.timeMillis());
+        maxMillis = Math.max(maxMillis, cell.timeMillis());
         while (countBuckets() > MAX_BUCKET_SPAN + 1) {
             bucketMillis *= 2;
-            Collection<Cell> finerCells = cells.values();
+            Collection<ActivityCell> finerCells = cells.values();
             cells = new HashMap<>();
             finerCells.forEach(this::mergeCell);
         }
         mergeCell(cell);
     }
 
-    Collection<Cell> getCells() {
+    Collection<ActivityCell> getCells() {
         return cells.values();
     }
 
     /** Returns the totals of each handler, the one with the most requests first. */
     List<HandlerCounts> countByHandler() {
-        Map<CellKey, Cell> totals = new HashMap<>();
-        cells.values().forEach(cell -> totals.merge(new CellKey(cell.service, cell.handler, 0), cell, Cell::add));
+        Map<CellKey, ActivityCell> totals = new HashMap<>();
+        cells.values()
+                .forEach(cell -> totals.merge(new CellKey(cell.service(), cell.handler(), 0), cell, ActivityCell::add));
         return totals.values().stream()
-                .sorted(Comparator.comparingLong(Cell::requests)
+                .sorted(Comparator.comparingLong(ActivityCell::requests)
                         .reversed()
-                        .thenComparing(Cell::service)
-                        .thenComparing(Cell::handler))
-                .map(cell ->
-                        new HandlerCounts(cell.service, cell.handler, cell.requests, cell.markedRequests, cell.writes))
+                        .thenComparing(ActivityCell::service)
+                        .thenComparing(ActivityCell::handler))
+                .map(cell -> new HandlerCounts(
+                        cell.service(), cell.handler(), cell.requests(), cell.markedRequests(), cell.writes()))
                 .toList();
     }
 
@@ -78,14 +67,16 @@ final class Activity {
         long firstBucket = minMillis / bucketMillis;
         Map<String, Series> series = new TreeMap<>();
         cells.forEach((key, cell) -> {
-            Series target =
-                    series.computeIfAbsent(cell.service, service -> new Series(service, createZeros(), createZeros()));
+            Series target = series.computeIfAbsent(
+                    cell.service(), service -> new Series(service, createZeros(), createZeros()));
             int index = (int) (key.bucket - firstBucket);
-            target.requests.set(index, target.requests.get(index) + cell.requests);
-            target.writes.set(index, target.writes.get(index) + cell.writes);
+            target.requests.set(index, target.requests.get(index) + cell.requests());
+            target.writes.set(index, target.writes.get(index) + cell.writes());
         });
         return new Timeline(
-                cells.isEmpty() ? null : Json.formatTime(firstBucket * bucketMillis),
+                cells.isEmpty()
+                        ? null
+                        : Instant.ofEpochMilli(firstBucket * bucketMillis).toString(),
                 bucketMillis / 1_000,
                 List.copyOf(series.values()));
     }
@@ -98,7 +89,8 @@ final class Activity {
         return new ArrayList<>(Collections.nCopies((int) countBuckets(), 0L));
     }
 
-    private void mergeCell(Cell cell) {
-        cells.merge(new CellKey(cell.service, cell.handler, cell.timeMillis / bucketMillis), cell, Cell::add);
+    private void mergeCell(ActivityCell cell) {
+        cells.merge(
+                new CellKey(cell.service(), cell.handler(), cell.timeMillis() / bucketMillis), cell, ActivityCell::add);
     }
 }

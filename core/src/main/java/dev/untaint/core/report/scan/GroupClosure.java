@@ -1,7 +1,8 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.scan;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -11,8 +12,6 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.ClosureScan;
 import dev.untaint.core.trace.ReportMemory;
 import dev.untaint.core.trace.ScanTasks;
-import dev.untaint.server.admin.format.ApiException;
-import io.javalin.http.Context;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -22,7 +21,7 @@ import java.util.function.BiConsumer;
  * @param earlierClosures the committed repairs before it, in epoch order
  * @param repairOffset the offset from which the shards wrote their records for a committed repair
  */
-record GroupClosure(
+public record GroupClosure(
         int group,
         Topology topology,
         History history,
@@ -30,61 +29,55 @@ record GroupClosure(
         List<Closure> earlierClosures,
         boolean committed,
         long repairOffset) {
-    /** Reads the closure of the call's repair, or throws why this node cannot serve it. */
-    static GroupClosure read(AdminServices services, Context context) {
-        long repairId = RepairEndpoints.getRepairId(context);
-        return services.local().readGroup(group -> {
-            Closure closure = group.findClosure(repairId);
-            boolean committed = group.hasCommitted(repairId);
-            // Not the end offset of closure, which a later copy of a stream moves past those records.
-            long repairOffset = group.getSavedClosures().stream()
-                    .filter(saved -> saved.repairId() == repairId)
-                    .mapToLong(Closure::endOffset)
-                    .findAny()
-                    .orElse(-1);
-            if (committed && repairOffset < group.getHistory().getStartOffset()) {
-                throw ApiException.createExpired(describeExpiry(repairId));
-            }
-            if (closure == null) {
-                throw ApiException.createUnavailable("the closure of repair " + repairId + " is being traced");
-            }
-            return new GroupClosure(
-                    services.replicas().getContext().getGroup(),
-                    services.getTopology(),
-                    group.getHistory(),
-                    closure,
-                    group.getClosuresBefore(closure.epoch()),
-                    committed,
-                    repairOffset);
-        });
-    }
-
-    static String describeExpiry(long repairId) {
-        return "the records of repair " + repairId + " have expired";
+    /** Reads a repair's closure on the owner thread of {@code group}, or throws {@link ReportException}. */
+    public static GroupClosure read(int groupIndex, LogGroup group, long repairId) {
+        Closure closure = group.findClosure(repairId);
+        boolean committed = group.hasCommitted(repairId);
+        // Not the end offset of closure, which a later copy of a stream moves past those records.
+        long repairOffset = group.getSavedClosures().stream()
+                .filter(saved -> saved.repairId() == repairId)
+                .mapToLong(Closure::endOffset)
+                .findAny()
+                .orElse(-1);
+        if (committed && repairOffset < group.getHistory().getStartOffset()) {
+            throw ReportException.createExpired(repairId);
+        }
+        if (closure == null) {
+            throw new ReportException(
+                    ReportException.Reason.UNAVAILABLE, "the closure of repair " + repairId + " is being traced");
+        }
+        return new GroupClosure(
+                groupIndex,
+                group.getTopology(),
+                group.getHistory(),
+                closure,
+                group.getClosuresBefore(closure.epoch()),
+                committed,
+                repairOffset);
     }
 
     /** A scan skips the records that expire while it runs, so ask this afterwards. */
-    boolean hasExpired() {
+    public boolean hasExpired() {
         return committed && repairOffset < history.getStartOffset();
     }
 
     /** Returns whether the history still has every step of the members. Ask this after a scan too. */
-    boolean hasAllMemberSteps() {
+    public boolean hasAllMemberSteps() {
         long firstMemberMillis = closure.findFirstMemberMillis();
         return history.getStartOffset() == 0 || history.findFirstOffset(firstMemberMillis) > 0;
     }
 
     /** Returns whether the history still has every write of the members, which a replay needs. */
-    boolean isReplayable() {
+    public boolean isReplayable() {
         return closure.firstOffset() >= history.getStartOffset();
     }
 
-    ClosureScan createScan(ScanTasks tasks, ReportMemory memory) {
+    public ClosureScan createScan(ScanTasks tasks, ReportMemory memory) {
         return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory);
     }
 
     /** Returns the cause of a member, or -1 if {@code requestId} is not one. */
-    long findCause(long requestId) {
+    public long findCause(long requestId) {
         for (MemberBatch batch : closure.batches()) {
             int index = batch.indexOf(requestId);
             if (index >= 0) {
@@ -95,7 +88,7 @@ record GroupClosure(
     }
 
     /** Visits the records of {@code type} that the shards wrote for this repair. A plan has none. */
-    <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
+    public <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
         if (!committed) {
             return;
         }

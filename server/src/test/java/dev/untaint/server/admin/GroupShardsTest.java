@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ExposedScanTest implements ShardInspector {
+class GroupShardsTest implements ShardInspector {
     private static final Set<Integer> SHARD_IDS =
             IntStream.range(0, 1_000).boxed().collect(Collectors.toSet());
 
@@ -31,7 +31,7 @@ class ExposedScanTest implements ShardInspector {
     void liveShardsThatMissTimeoutsAreNoGap() {
         getMissedCount = shardId -> shardId % 4;
 
-        assertThat(ExposedScan.flushShards(this, SHARD_IDS, List::copyOf)).isEmpty();
+        assertThat(GroupShards.flushShards(this, SHARD_IDS, List::copyOf)).isEmpty();
         assertThat(questionCounts).hasSize(1_000).containsEntry(0, 1).containsEntry(999, 4);
     }
 
@@ -39,12 +39,12 @@ class ExposedScanTest implements ShardInspector {
     void shardThatIsDownOrNeverAnswersIsAGap() {
         getMissedCount = shardId -> shardId == 7 ? Integer.MAX_VALUE : 0;
 
-        assertThat(ExposedScan.flushShards(
+        assertThat(GroupShards.flushShards(
                         this,
                         SHARD_IDS,
                         ids -> ids.stream().filter(id -> id != 3).toList()))
                 .containsExactly(3, 7);
-        assertThat(questionCounts).doesNotContainKey(3).containsEntry(7, ExposedScan.MAX_FLUSH_ATTEMPTS);
+        assertThat(questionCounts).doesNotContainKey(3).containsEntry(7, GroupShards.MAX_FLUSH_ATTEMPTS);
     }
 
     @Override

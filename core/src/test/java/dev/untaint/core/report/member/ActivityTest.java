@@ -1,7 +1,8 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.report.block.ActivityCell;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ class ActivityTest {
         for (int spanMillis : new int[] {500, 200_000, 18_000_000}) {
             Activity group = new Activity();
             for (int count = 0; count < 2_000; count++) {
-                var cell = new Activity.Cell(
+                var cell = new ActivityCell(
                         "s" + random.nextInt(3), "h", 1_799_316_000_123L + random.nextInt(spanMillis), 1, 0, 2);
                 whole.add(cell);
                 group.add(cell);

@@ -1,4 +1,4 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.member;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.HistoryReader;
@@ -9,16 +9,18 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.report.block.ActivityCell;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.core.trace.ClosureScan;
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.RequestRows;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Consumer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads the steps of a closure's members in one log group, in parallel tasks. It lists the members whose origin is in
@@ -27,38 +29,34 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>A request's origin is where its id was created: the first step of a client's request, or the step that sent a
  * child request. So a child request has a row even if it never ran.
  */
-final class MemberScan {
+public final class MemberScan {
     private static final int MAX_BUFFERED_OFFSETS = 1 << 16;
 
     private final ClosureScan scan;
     private final boolean undoneOnly;
-    private final Consumer<RowBlock> sink;
+    private final PartOutput output;
     private final Activity activity = new Activity();
     private final BitSet localShardIds = new BitSet();
 
     /** With {@code undoneOnly}, it lists the members that are not marked, with their inputs, and counts no writes. */
-    MemberScan(int group, ClosureScan scan, boolean undoneOnly, Consumer<RowBlock> sink) {
+    public MemberScan(int group, ClosureScan scan, boolean undoneOnly, PartOutput output) {
         this.scan = scan;
         this.undoneOnly = undoneOnly;
-        this.sink = sink;
+        this.output = output;
         scan.topology().getShards().stream()
                 .filter(shard -> shard.group() == group)
                 .forEach(shard -> localShardIds.set(shard.id()));
     }
 
-    void run() {
+    public void run() {
         scan.tasks().forEachMemberBatch(scan.closure(), members -> new Task(members).run());
-        RowBlockWriter writer = new RowBlockWriter(sink);
-        for (Activity.Cell cell : activity.getCells()) {
-            writer.addRow(RowBlock.Category.of(RowBlock.Kind.WRITE_COUNT), Json.MAPPER.valueToTree(cell));
-        }
-        writer.flush();
+        output.addBlock(new ReportBlock.WriteCounts(List.copyOf(activity.getCells())));
     }
 
     private final class Task {
         private final MemberBatch members;
         private final HistoryReader reader = scan.history().createReader();
-        private final RowBlockWriter writer = new RowBlockWriter(sink);
+        private final RowBlockWriter writer = output.createWriter();
         private final Activity writes = new Activity();
         private final BitSet listedIndexes = new BitSet();
         private final LongArrayList offsets = new LongArrayList();
@@ -109,21 +107,19 @@ final class MemberScan {
         private void addStep(ShardInfo shard, StreamRecord.Step step) {
             int index = findMember(step.request().id());
             if (step.input() != null && step.request().parentId() == Ids.NONE && needsRow(index)) {
-                addRow(index, RequestRows.createRow(FoundRequest.ofStep(shard, step), undoneOnly));
+                addRow(index, FoundRequest.ofStep(shard, step));
             }
             long writeCount = 0;
             for (Op op : step.ops()) {
                 if (op instanceof Op.Write) {
                     writeCount++;
                 } else if (op instanceof Op.Send send && needsRow(findMember(send.childId()))) {
-                    addRow(
-                            findMember(send.childId()),
-                            RequestRows.createRow(FoundRequest.ofChild(step.request(), send), undoneOnly));
+                    addRow(findMember(send.childId()), FoundRequest.ofChild(step.request(), send));
                 }
             }
             if (!undoneOnly && index >= 0 && writeCount > 0) {
                 long timeMillis = Ids.getTimeMillis(step.request().id());
-                writes.add(new Activity.Cell(shard.service(), step.handler(), timeMillis, 0, 0, writeCount));
+                writes.add(new ActivityCell(shard.service(), step.handler(), timeMillis, 0, 0, writeCount));
             }
         }
 
@@ -138,9 +134,9 @@ final class MemberScan {
                     && !(undoneOnly && members.causes()[index] == MemberBatch.MARKED);
         }
 
-        private void addRow(int index, @Nullable ObjectNode row) {
+        private void addRow(int index, @Nullable FoundRequest origin) {
             listedIndexes.set(index);
-            writer.addMember(members.ids()[index], members.causes()[index], row);
+            writer.addMember(new ReportRow.Member(members.ids()[index], members.causes()[index], origin, undoneOnly));
         }
     }
 }

@@ -1,28 +1,30 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.member;
 
+import dev.untaint.core.report.block.ActivityCell;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.block.RowBlock;
 import dev.untaint.core.trace.BudgetedIdSet;
 import dev.untaint.core.trace.ReportMemory;
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.RequestRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The members of a closure from the {@link MemberScan} of every group, each once. A group that lacks a member's origin
  * cannot know whether another has it, as after the split of a shard, so those members are listed last if none has.
  */
-final class MemberList {
+public final class MemberList {
     /** Receives what a summary counts. */
-    interface Observer {
+    public interface Observer {
         /** {@code service} and {@code handler} are those of the root call, and are empty if that is unknown. */
         default void addMember(long requestId, long cause, String service, String handler) {}
 
-        default void addWrites(Activity.Cell writes) {}
+        default void addWrites(ActivityCell writes) {}
     }
 
     private final Observer observer;
+    private final ReportRow.Encoder encoder;
     private final Consumer<byte[]> sink;
     private final BudgetedIdSet listedIds;
     private final ReportMemory.Allocation undescribedAllocation;
@@ -31,22 +33,35 @@ final class MemberList {
 
     private MemberList(
             Observer observer,
+            ReportRow.Encoder encoder,
             Consumer<byte[]> sink,
             BudgetedIdSet listedIds,
             ReportMemory.Allocation undescribedAllocation) {
         this.observer = observer;
+        this.encoder = encoder;
         this.sink = sink;
         this.listedIds = listedIds;
         this.undescribedAllocation = undescribedAllocation;
     }
 
-    /** Passes the JSON of each member in {@code blocks} to {@code sink}. */
-    static void forEachLine(RowBlock.Source blocks, ReportMemory memory, Observer observer, Consumer<byte[]> sink)
+    /** Passes the line of each member in {@code blocks} to {@code sink}. */
+    public static void forEachLine(
+            ReportBlock.Source blocks,
+            ReportMemory memory,
+            Observer observer,
+            ReportRow.Encoder encoder,
+            Consumer<byte[]> sink)
             throws Exception {
         try (BudgetedIdSet listedIds = new BudgetedIdSet(memory);
                 ReportMemory.Allocation allocation = memory.createAllocation()) {
-            MemberList list = new MemberList(observer, sink, listedIds, allocation);
-            blocks.forEachBlock(list::addBlock);
+            MemberList list = new MemberList(observer, encoder, sink, listedIds, allocation);
+            blocks.forEachBlock(block -> {
+                if (block instanceof ReportBlock.WriteCounts(List<ActivityCell> cells)) {
+                    cells.forEach(observer::addWrites);
+                } else if (block instanceof RowBlock rows) {
+                    list.addBlock(rows);
+                }
+            });
             list.undescribedBlocks.forEach(list::listUndescribed);
         }
     }
@@ -55,8 +70,6 @@ final class MemberList {
         switch (block.getKind()) {
             case MEMBER ->
                 block.forEachLine(index -> addMember(block, index, block.getLabel(0), block.getLabel(1)), sink);
-            case WRITE_COUNT ->
-                block.forEachLine(line -> observer.addWrites(Json.MAPPER.readValue(line, Activity.Cell.class)));
             case UNDESCRIBED_MEMBER -> {
                 undescribedBlocks.add(block);
                 undescribedCount += block.requestIds().length;
@@ -69,8 +82,8 @@ final class MemberList {
     private void listUndescribed(RowBlock block) {
         for (int index = 0; index < block.requestIds().length; index++) {
             if (addMember(block, index, "", "")) {
-                ObjectNode row = RequestRows.createUnknown(block.requestIds()[index]);
-                sink.accept(Json.MAPPER.writeValueAsBytes(RequestRows.addCause(row, block.causes()[index])));
+                sink.accept(encoder.encodeRow(
+                        new ReportRow.Member(block.requestIds()[index], block.causes()[index], null, false)));
             }
         }
     }

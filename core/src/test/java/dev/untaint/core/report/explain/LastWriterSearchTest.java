@@ -1,4 +1,4 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.explain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +20,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.report.scan.GroupClosure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

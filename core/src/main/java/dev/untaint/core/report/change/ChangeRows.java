@@ -1,39 +1,38 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.change;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.block.RowBlock.Category;
+import dev.untaint.core.report.block.RowBlock.Kind;
+import dev.untaint.core.report.block.RowBlockWriter;
+import dev.untaint.core.report.scan.ShardAccess;
+import dev.untaint.core.report.scan.ShardEvaluation;
 import dev.untaint.core.trace.ClosurePreview;
-import dev.untaint.server.admin.RowBlock.Category;
-import dev.untaint.server.admin.RowBlock.Kind;
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.replica.ShardInspector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the rows of one task of a {@link ChangeScan}, after the shards have evaluated what they need. */
 final class ChangeRows {
-    private final ShardInspector shards;
+    private final ShardAccess shards;
     private final Set<Kind> kinds;
     private final RowBlockWriter writer;
-    private @Nullable ShardEvaluator evaluator;
+    private @Nullable ShardEvaluation evaluator;
 
     /** Rows of other kinds than {@code kinds} are omitted. */
-    ChangeRows(ShardInspector shards, Set<Kind> kinds, Consumer<RowBlock> sink) {
+    ChangeRows(ShardAccess shards, Set<Kind> kinds, PartOutput output) {
         this.shards = shards;
         this.kinds = kinds;
-        writer = new RowBlockWriter(sink);
+        writer = output.createWriter();
     }
 
     /** Adds the changes and the violations of one key of a plan. */
@@ -101,12 +100,8 @@ final class ChangeRows {
         if (kinds.contains(Kind.VIOLATION)) {
             writer.addRow(
                     Category.of(key == null ? Kind.UNEVALUATED_RULES : Kind.VIOLATION),
-                    createKeyRow(shard, key).put("rule", rule));
+                    new ReportRow.Violation(shard.service(), key, rule));
         }
-    }
-
-    void addTopField(ChangeScan.TopField field) {
-        writer.addRow(Category.of(Kind.TOP_FIELD), Json.MAPPER.valueToTree(field));
     }
 
     /** Writes the remaining rows, and returns the shards that were asked for a result and gave none. */
@@ -115,7 +110,7 @@ final class ChangeRows {
             evaluator.flush();
         }
         writer.flush();
-        return evaluator == null ? Set.of() : evaluator.getSilentShards();
+        return evaluator == null ? Set.of() : evaluator.getUnresponsiveShards();
     }
 
     /** A clean value that needs operations, and that no shard has evaluated, is reported as unresolved. */
@@ -133,22 +128,18 @@ final class ChangeRows {
         return kinds.contains(Kind.VIOLATION) && getEvaluator().mayHaveRules(shard);
     }
 
-    private ShardEvaluator getEvaluator() {
+    private ShardEvaluation getEvaluator() {
         if (evaluator == null) {
-            evaluator = new ShardEvaluator(shards);
+            evaluator = shards.startEvaluation();
         }
         return evaluator;
     }
 
     private void addChange(ShardInfo shard, String key, String field, Value before, @Nullable Value after) {
         if (kinds.contains(Kind.CHANGE) && !before.equals(after)) {
-            JsonNode afterNode = after == null ? Json.createObject().put("unresolved", true) : Json.toNode(after);
             writer.addRow(
                     Category.of(Kind.CHANGE, shard.service()),
-                    createKeyRow(shard, key)
-                            .put("field", field)
-                            .set("before", Json.toNode(before))
-                            .set("after", afterNode));
+                    new ReportRow.Change(shard.service(), key, field, before, after));
         }
     }
 
@@ -158,21 +149,10 @@ final class ChangeRows {
         }
     }
 
-    /** A null {@code state} differs from {@code unknown}, which says that the effect was attempted. */
     private void addEffect(ShardInfo shard, FeedItem.MemberEffect effect, @Nullable Enum<?> state) {
-        String status = state == null ? "not_evaluated" : Json.formatConstant(state);
+        String status = ReportRow.Effect.formatStatus(state);
         writer.addRow(
                 Category.of(Kind.EFFECT, shard.service(), effect.type(), status),
-                Json.createObject()
-                        .put("effect_id", Ids.formatEffectId(effect.effectId()))
-                        .put("request_id", Ids.formatRequestId(effect.requestId()))
-                        .put("service", shard.service())
-                        .put("type", effect.type())
-                        .set("payload", Json.parseDocument(effect.payload()))
-                        .put("status", status));
-    }
-
-    private static ObjectNode createKeyRow(ShardInfo shard, @Nullable String key) {
-        return Json.createObject().put("service", shard.service()).put("key", key);
+                new ReportRow.Effect(shard.service(), effect, status));
     }
 }

@@ -1,73 +1,69 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.block;
 
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.RequestRows;
+import dev.untaint.core.selection.FoundRequest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Collects rows into one {@link RowBlock} per category. One thread uses it at a time. */
-final class RowBlockWriter {
+public final class RowBlockWriter {
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
     private static final class Buffer {
         final ByteArrayOutputStream lines = new ByteArrayOutputStream();
-        final JsonGenerator json = Json.MAPPER.createGenerator(lines);
         final LongArrayList requestIds = new LongArrayList();
         final LongArrayList causes = new LongArrayList();
         int rowCount;
 
         RowBlock createBlock(RowBlock.Category category) {
-            json.close();
             byte[] compressedLines = RowBlock.compress(lines.toByteArray());
             return new RowBlock(category, rowCount, compressedLines, requestIds.toLongArray(), causes.toLongArray());
         }
     }
 
-    private final Consumer<RowBlock> sink;
+    private final ReportRow.Encoder encoder;
+    private final Consumer<ReportBlock> sink;
     private final Map<RowBlock.Category, Buffer> buffers = new LinkedHashMap<>();
     private long byteCount;
 
-    RowBlockWriter(Consumer<RowBlock> sink) {
+    RowBlockWriter(ReportRow.Encoder encoder, Consumer<ReportBlock> sink) {
+        this.encoder = encoder;
         this.sink = sink;
     }
 
-    void addRow(RowBlock.Category category, ObjectNode row) {
+    public void addRow(RowBlock.Category category, ReportRow row) {
         appendLine(getBuffer(category), row);
     }
 
-    void addRequest(RowBlock.Category category, long requestId, ObjectNode row) {
+    public void addRequest(RowBlock.Category category, long requestId, ReportRow row) {
         Buffer buffer = getBuffer(category);
         buffer.requestIds.add(requestId);
         appendLine(buffer, row);
     }
 
     /** Adds a request without a line. */
-    void addRequestId(RowBlock.Category category, long requestId) {
+    public void addRequestId(RowBlock.Category category, long requestId) {
         getBuffer(category).requestIds.add(requestId);
         byteCount += Long.BYTES;
     }
 
-    /** {@code row} describes the member's root call, and is null if the group lacks its origin. */
-    void addMember(long requestId, long cause, @Nullable ObjectNode row) {
+    public void addMember(ReportRow.Member member) {
+        FoundRequest.RootCall call =
+                member.origin() == null ? null : member.origin().rootCall();
         Buffer buffer = getBuffer(
-                row == null
+                call == null
                         ? RowBlock.Category.of(RowBlock.Kind.UNDESCRIBED_MEMBER)
-                        : RowBlock.Category.of(
-                                RowBlock.Kind.MEMBER, Json.getText(row, "service"), Json.getText(row, "handler")));
-        buffer.requestIds.add(requestId);
-        buffer.causes.add(cause);
-        if (row != null) {
-            appendLine(buffer, RequestRows.addCause(row, cause));
+                        : RowBlock.Category.of(RowBlock.Kind.MEMBER, call.service(), call.handler()));
+        buffer.requestIds.add(member.requestId());
+        buffer.causes.add(member.cause());
+        if (call != null) {
+            appendLine(buffer, member);
         }
     }
 
-    void flush() {
+    public void flush() {
         buffers.forEach((category, buffer) -> sink.accept(buffer.createBlock(category)));
         buffers.clear();
         byteCount = 0;
@@ -80,10 +76,10 @@ final class RowBlockWriter {
         return buffers.computeIfAbsent(category, _ -> new Buffer());
     }
 
-    private void appendLine(Buffer buffer, ObjectNode row) {
+    private void appendLine(Buffer buffer, ReportRow row) {
         int previousSize = buffer.lines.size();
-        Json.writeLine(buffer.json, row);
-        buffer.json.flush();
+        buffer.lines.writeBytes(encoder.encodeRow(row));
+        buffer.lines.write('\n');
         buffer.rowCount++;
         byteCount += buffer.lines.size() - previousSize;
     }

@@ -1,4 +1,4 @@
-package dev.untaint.server.admin;
+package dev.untaint.core.report.explain;
 
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
@@ -10,6 +10,7 @@ import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.selection.GroupHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparators;

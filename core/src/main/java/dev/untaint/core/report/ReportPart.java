@@ -1,0 +1,95 @@
+package dev.untaint.core.report;
+
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.block.RowBlock;
+import dev.untaint.core.report.block.RowBlockWriter;
+import dev.untaint.core.report.change.ChangeScan;
+import dev.untaint.core.report.exposed.ExposedScan;
+import dev.untaint.core.report.member.MemberScan;
+import dev.untaint.core.report.scan.GroupClosure;
+import dev.untaint.core.report.scan.ShardAccess;
+import dev.untaint.core.trace.ClosureScan;
+import dev.untaint.core.trace.MemoryBudgetException;
+import java.util.List;
+import java.util.Set;
+
+/** What one log group contributes to a list, or to a section of the summary. */
+public enum ReportPart {
+    /** The members without their descriptions. Every group holds all of them, so only the first lists them. */
+    MEMBER_IDS,
+    MEMBERS,
+    /** The members that are not marked, with their inputs. */
+    UNDONE,
+    TIMED_OUT,
+    CHANGES,
+    EFFECTS,
+    VIOLATIONS,
+    /** The three before it, and the top fields. */
+    PREVIEW,
+    EXPOSED;
+
+    /** Returns whether the part takes enough work to need threads of its own. */
+    public boolean isScan(GroupClosure source) {
+        return switch (this) {
+            case MEMBER_IDS, TIMED_OUT -> false;
+            case CHANGES, EFFECTS -> !source.committed();
+            default -> true;
+        };
+    }
+
+    /** Writes the part. If it exceeds the memory budget, or its records expire meanwhile, its last block says so. */
+    public void produceBlocks(GroupClosure source, ClosureScan scan, ShardAccess shards, PartOutput output) {
+        try {
+            runScan(source, scan, shards, output);
+            if (source.hasExpired()) {
+                output.addBlock(new ReportBlock.Expiry(source.closure().repairId()));
+            }
+        } catch (MemoryBudgetException error) {
+            output.addBlock(new ReportBlock.Refusal("log group " + source.group() + ": " + error.getMessage()));
+        }
+    }
+
+    private void runScan(GroupClosure source, ClosureScan scan, ShardAccess shards, PartOutput output) {
+        switch (this) {
+            case MEMBER_IDS -> listMemberIds(source, output.createWriter());
+            case MEMBERS, UNDONE -> {
+                new MemberScan(source.group(), scan, this == UNDONE, output).run();
+                if (!source.hasAllMemberSteps()) {
+                    output.addBlock(new ReportBlock.Gap(
+                            "records of the oldest requests have expired in log group " + source.group()));
+                }
+            }
+            case TIMED_OUT -> listTimedOut(source, output.createWriter());
+            case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();
+            case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
+            case VIOLATIONS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.VIOLATION), output).run();
+            case PREVIEW -> new ChangeScan(source, scan, shards, ChangeScan.SUMMARY_KINDS, output).run();
+            case EXPOSED -> new ExposedScan(source.group(), scan, shards, output).run();
+        }
+    }
+
+    private static void listMemberIds(GroupClosure source, RowBlockWriter writer) {
+        for (MemberBatch batch : source.group() == 0 ? source.closure().batches() : List.<MemberBatch>of()) {
+            for (int index = 0; index < batch.size(); index++) {
+                writer.addRow(
+                        RowBlock.Category.of(RowBlock.Kind.PLAIN),
+                        new ReportRow.MemberId(batch.ids()[index], batch.causes()[index] == MemberBatch.MARKED));
+            }
+        }
+        writer.flush();
+    }
+
+    private static void listTimedOut(GroupClosure source, RowBlockWriter writer) {
+        source.forEachRecord(StreamRecord.RepairFinished.class, (shard, record) -> {
+            for (long requestId : record.timedOutRequestIds()) {
+                writer.addRow(
+                        RowBlock.Category.of(RowBlock.Kind.PLAIN), new ReportRow.TimedOut(requestId, shard.service()));
+            }
+        });
+        writer.flush();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.untaint.core.report.block;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Why a list or its counts may be incomplete. One thread at a time adds to it, and then any thread may read it. */
+public final class ReportGaps {
+    private static final int MAX_LISTED_REASONS = 10;
+
+    private final Set<String> reasons = new TreeSet<>();
+    private final Set<String> unresponsiveShardNames = new HashSet<>();
+
+    /** Returns {@code blocks} without the gaps, which are added here as they are read. */
+    public ReportBlock.Source extractFrom(ReportBlock.Source blocks) {
+        return sink -> blocks.forEachBlock(block -> {
+            if (block instanceof ReportBlock.Gap gap) {
+                reasons.add(gap.reason());
+                Stream.ofNullable(gap.unresponsiveShardName()).forEach(unresponsiveShardNames::add);
+            } else {
+                sink.accept(block);
+            }
+        });
+    }
+
+    public boolean isEmpty() {
+        return reasons.isEmpty();
+    }
+
+    public Set<String> getUnresponsiveShardNames() {
+        return unresponsiveShardNames;
+    }
+
+    public List<String> listReasons() {
+        int omittedCount = reasons.size() - MAX_LISTED_REASONS;
+        return Stream.concat(
+                        reasons.stream().limit(MAX_LISTED_REASONS),
+                        omittedCount > 0 ? Stream.of("and " + omittedCount + " more") : Stream.empty())
+                .toList();
+    }
+}

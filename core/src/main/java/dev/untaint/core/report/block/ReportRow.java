@@ -1,0 +1,44 @@
+package dev.untaint.core.report.block;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.selection.FoundRequest;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A row of one of a repair's lists. */
+public sealed interface ReportRow {
+    /** Turns a row into one line of its list, without the line feed. Thread-safe. */
+    interface Encoder {
+        byte[] encodeRow(ReportRow row);
+    }
+
+    /** {@code origin} is null if no group has the record in which the member got its id. */
+    record Member(long requestId, long cause, @Nullable FoundRequest origin, boolean withInput) implements ReportRow {}
+
+    record MemberId(long requestId, boolean marked) implements ReportRow {}
+
+    /** {@code after} is null if it needs operations that no shard has evaluated. */
+    record Change(
+            String service,
+            String key,
+            String field,
+            Value before,
+            @Nullable Value after) implements ReportRow {}
+
+    record Effect(String service, FeedItem.MemberEffect effect, String status) implements ReportRow {
+        /** Differs from {@code unknown}, which says that the effect was attempted. */
+        public static final String NOT_EVALUATED = "not_evaluated";
+
+        public static String formatStatus(@Nullable Enum<?> status) {
+            return status == null ? NOT_EVALUATED : status.name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** A null {@code key} stands for all keys of a shard that did not respond. */
+    record Violation(String service, @Nullable String key, String rule) implements ReportRow {}
+
+    record ExposedQuery(long requestId, String principal) implements ReportRow {}
+
+    record TimedOut(long requestId, String service) implements ReportRow {}
+}

@@ -1,0 +1,89 @@
+package dev.untaint.core.report.block;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import dev.untaint.core.codec.Tag;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Rows of one log group's part of a list. The node that combines the parts counts and deduplicates them by the other
+ * components, so it never parses them.
+ *
+ * @param compressedLines one zstd frame of JSON Lines
+ * @param requestIds for each row its request, if the kind has ids
+ * @param causes for each member its cause
+ */
+@Tag(0)
+public record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] requestIds, long[] causes)
+        implements ReportBlock {
+    private static final int ZSTD_LEVEL = 1;
+
+    /** What the rows are. The ordinals are part of the protocol between log nodes. */
+    public enum Kind {
+        /** A row of a list that has only one kind. */
+        PLAIN,
+        /** The label is the service. */
+        CHANGE,
+        /** The labels are the service, the type and the status. */
+        EFFECT,
+        VIOLATION,
+        /** Stands for the violations of a shard that did not answer. */
+        UNEVALUATED_RULES,
+        /** Has ids and causes. The labels are the service and the handler of the root call. */
+        MEMBER,
+        /** A member whose origin the group lacks. Has ids and causes, but no lines. */
+        UNDESCRIBED_MEMBER,
+        /** Attempts of queries that read a corrupted value. Has ids, which may repeat. The label is their epoch. */
+        EXPOSED,
+        /** Attempts of queries that reached no client. Has ids, but no lines. The label is their epoch. */
+        DISCARDED
+    }
+
+    /** What all rows of a block have in common. */
+    public record Category(Kind kind, List<String> labels) {
+        public static Category of(Kind kind, String... labels) {
+            return new Category(kind, List.of(labels));
+        }
+    }
+
+    static byte[] compress(byte[] lines) {
+        try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
+            return compressor.setLevel(ZSTD_LEVEL).setChecksum(true).compress(lines);
+        }
+    }
+
+    public Kind getKind() {
+        return category.kind;
+    }
+
+    public String getLabel(int index) {
+        return category.labels.get(index);
+    }
+
+    byte[] decompressLines() {
+        return Zstd.decompress(compressedLines, Math.toIntExact(Zstd.getFrameContentSize(compressedLines)));
+    }
+
+    public void forEachLine(Consumer<byte[]> sink) {
+        forEachLine(_ -> true, sink);
+    }
+
+    /** Passes the JSON of each row whose index {@code filter} accepts to {@code sink}, without its line feed. */
+    public void forEachLine(IntPredicate filter, Consumer<byte[]> sink) {
+        byte[] lines = decompressLines();
+        int start = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int end = start;
+            while (lines[end] != '\n') {
+                end++;
+            }
+            if (filter.test(index)) {
+                sink.accept(Arrays.copyOfRange(lines, start, end));
+            }
+            start = end + 1;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.untaint.core.report.exposed;
+
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.record.QueryRead;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.block.RowBlock;
+import dev.untaint.core.report.block.RowBlockWriter;
+import dev.untaint.core.report.scan.ShardAccess;
+import dev.untaint.core.trace.ClosureScan;
+import dev.untaint.core.trace.ExposedQueries;
+import dev.untaint.core.trace.ScanTasks;
+import java.util.Set;
+
+/** Lists one log group's part of the exposed queries, which {@link ExposedList} combines. It runs once. */
+public final class ExposedScan {
+    private final int group;
+    private final ShardAccess shards;
+    private final ClosureScan scan;
+    private final PartOutput output;
+
+    public ExposedScan(int group, ClosureScan scan, ShardAccess shards, PartOutput output) {
+        this.group = group;
+        this.shards = shards;
+        this.scan = scan;
+        this.output = output;
+    }
+
+    public void run() {
+        boolean complete = ExposedQueries.find(scan, this::flushAndReportGaps, this::writeReads);
+        String groupName = "log group " + group;
+        if (scan.closure().firstOffset() < scan.history().getStartOffset()) {
+            output.addBlock(new ReportBlock.Gap("query records have expired in " + groupName));
+        } else if (!complete) {
+            output.addBlock(new ReportBlock.Gap("a shard of " + groupName + " dropped query records"));
+        }
+        RowBlockWriter writer = output.createWriter();
+        ExposedQueries.findDiscarded(
+                scan,
+                (requestId, epoch) -> writer.addRequestId(getCategory(RowBlock.Kind.DISCARDED, epoch), requestId));
+        writer.flush();
+    }
+
+    private void flushAndReportGaps(Set<Integer> shardIds) {
+        for (int shardId : shards.flushQueryReads(shardIds)) {
+            output.addBlock(new ReportBlock.Gap(scan.topology().getShard(shardId)));
+        }
+        long firstCorruptionMillis = ExposedQueries.getFirstCorruptionMillis(scan.closure());
+        for (StreamState stream : shards.listStreams()) {
+            if (shardIds.contains(stream.shardId()) && stream.lastCrashMillis() >= firstCorruptionMillis) {
+                String name = scan.topology().getShard(stream.shardId()).getName();
+                output.addBlock(new ReportBlock.Gap("shard " + name + " may have lost query records in a crash"));
+            }
+        }
+    }
+
+    private void writeReads(ScanTasks.Results<QueryRead> reads) {
+        RowBlockWriter writer = output.createWriter();
+        reads.forEach(read -> writer.addRequest(
+                getCategory(RowBlock.Kind.EXPOSED, read.epoch()),
+                read.requestId(),
+                new ReportRow.ExposedQuery(read.requestId(), read.principal())));
+        writer.flush();
+    }
+
+    private static RowBlock.Category getCategory(RowBlock.Kind kind, int epoch) {
+        return RowBlock.Category.of(kind, Integer.toString(epoch));
+    }
+}

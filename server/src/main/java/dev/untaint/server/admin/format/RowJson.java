@@ -1,0 +1,78 @@
+package dev.untaint.server.admin.format;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.block.ReportRow;
+import io.javalin.http.Context;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The JSON of the rows of a repair's lists, and of what they may lack. */
+public final class RowJson {
+    private RowJson() {}
+
+    public static byte[] encodeRow(ReportRow row) {
+        return Json.MAPPER.writeValueAsBytes(convertRow(row));
+    }
+
+    /** Returns the JSON of a page or of a section of the summary, with its gaps. */
+    public static ObjectNode addGaps(Object value, ReportGaps gaps) {
+        ObjectNode json = Json.MAPPER.valueToTree(value);
+        return json.put("incomplete", !gaps.isEmpty()).putPOJO("incomplete_reasons", gaps.listReasons());
+    }
+
+    public static void setGapHeaders(Context context, ReportGaps gaps) {
+        context.header("Untaint-Incomplete", Boolean.toString(!gaps.isEmpty()));
+        if (!gaps.isEmpty()) {
+            context.header("Untaint-Incomplete-Reasons", String.join("; ", gaps.listReasons()));
+        }
+    }
+
+    private static ObjectNode convertRow(ReportRow row) {
+        return switch (row) {
+            case ReportRow.Member member ->
+                (member.origin() == null
+                                ? RequestRows.createUnknown(member.requestId())
+                                : RequestRows.createRow(member.origin(), member.withInput()))
+                        .put("marked", member.cause() == MemberBatch.MARKED)
+                        .put("cause_request_id", Json.formatRequestId(member.cause()));
+            case ReportRow.MemberId(long requestId, boolean marked) ->
+                createRequestRow(requestId).put("marked", marked);
+            case ReportRow.Change change ->
+                createKeyRow(change.service(), change.key())
+                        .put("field", change.field())
+                        .set("before", Json.toNode(change.before()))
+                        .set(
+                                "after",
+                                change.after() == null
+                                        ? Json.createObject().put("unresolved", true)
+                                        : Json.toNode(change.after()));
+            case ReportRow.Effect(String service, FeedItem.MemberEffect effect, String status) ->
+                Json.createObject()
+                        .put("effect_id", Ids.formatEffectId(effect.effectId()))
+                        .put("request_id", Ids.formatRequestId(effect.requestId()))
+                        .put("service", service)
+                        .put("type", effect.type())
+                        .set("payload", Json.parseDocument(effect.payload()))
+                        .put("status", status);
+            case ReportRow.Violation violation ->
+                createKeyRow(violation.service(), violation.key()).put("rule", violation.rule());
+            case ReportRow.ExposedQuery(long requestId, String principal) ->
+                createRequestRow(requestId)
+                        .put("principal", principal)
+                        .put("time", Json.formatTime(Ids.getTimeMillis(requestId)));
+            case ReportRow.TimedOut(long requestId, String service) ->
+                createRequestRow(requestId).put("service", service);
+        };
+    }
+
+    private static ObjectNode createRequestRow(long requestId) {
+        return Json.createObject().put("request_id", Ids.formatRequestId(requestId));
+    }
+
+    private static ObjectNode createKeyRow(String service, @Nullable String key) {
+        return Json.createObject().put("service", service).put("key", key);
+    }
+}
