@@ -10,10 +10,10 @@ import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.change.ChangeScan;
 import dev.untaint.core.report.exposed.ExposedScan;
 import dev.untaint.core.report.member.MemberScan;
+import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.GroupClosure;
+import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ShardAccess;
-import dev.untaint.core.trace.ClosureScan;
-import dev.untaint.core.trace.MemoryBudgetException;
 import java.util.List;
 import java.util.Set;
 

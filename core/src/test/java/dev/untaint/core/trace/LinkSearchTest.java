@@ -5,6 +5,7 @@ import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.report.explain.LinkSearch;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -11,6 +11,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.report.change.ClosurePreview;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -17,6 +17,8 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.report.scan.MemoryBudgetException;
+import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.trace.closure.TraceOutput;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;

@@ -14,7 +14,6 @@ import dev.untaint.core.report.block.RowBlock.Kind;
 import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.scan.ShardAccess;
 import dev.untaint.core.report.scan.ShardEvaluation;
-import dev.untaint.core.trace.ClosurePreview;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -4,7 +4,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportException;
-import dev.untaint.core.trace.LinkSearch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

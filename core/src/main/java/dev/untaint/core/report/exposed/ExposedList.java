@@ -2,8 +2,8 @@ package dev.untaint.core.report.exposed;
 
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.RowBlock;
-import dev.untaint.core.trace.BudgetedIdSet;
-import dev.untaint.core.trace.ReportMemory;
+import dev.untaint.core.report.scan.BudgetedIdSet;
+import dev.untaint.core.report.scan.ReportMemory;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -7,10 +7,9 @@ import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.block.RowBlock;
 import dev.untaint.core.report.block.RowBlockWriter;
+import dev.untaint.core.report.scan.ClosureScan;
+import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.ShardAccess;
-import dev.untaint.core.trace.ClosureScan;
-import dev.untaint.core.trace.ExposedQueries;
-import dev.untaint.core.trace.ScanTasks;
 import java.util.Set;
 
 /** Lists one log group's part of the exposed queries, which {@link ExposedList} combines. It runs once. */

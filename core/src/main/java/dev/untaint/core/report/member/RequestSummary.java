@@ -5,7 +5,7 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.block.ActivityCell;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportRow;
-import dev.untaint.core.trace.ReportMemory;
+import dev.untaint.core.report.scan.ReportMemory;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -9,9 +9,6 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.trace.ClosureScan;
-import dev.untaint.core.trace.ReportMemory;
-import dev.untaint.core.trace.ScanTasks;
 import java.util.List;
 import java.util.function.BiConsumer;
 

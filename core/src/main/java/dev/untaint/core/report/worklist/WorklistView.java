@@ -3,7 +3,7 @@ package dev.untaint.core.report.worklist;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.trace.BudgetedIdSet;
+import dev.untaint.core.report.scan.BudgetedIdSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.format;
 
 import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.record.TraceId;
@@ -10,6 +11,7 @@ import dev.untaint.core.selection.SelectorResolver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Converts the status of a repair to its JSON object. */
@@ -58,6 +60,20 @@ public final class RepairStatusJson {
             case Repair.Queued _, Repair.Committed _ -> {}
         }
         return json.putPOJO("warnings", warnings);
+    }
+
+    /** Returns what the status of {@code repair} must say about its principal's later commands. */
+    public static List<String> listActivityWarnings(@Nullable PolicyControl policy, Repair repair) {
+        String principal = repair.selector().principal();
+        if (principal == null || policy == null || !policy.hasLaterCommands(repair.id())) {
+            return List.of();
+        }
+        String commands =
+                "commands after " + Json.formatTime(repair.selector().toMillis()) + ", which this repair does not mark";
+        return List.of(
+                policy.isContained(principal)
+                        ? "the principal is contained now, but it sent " + commands
+                        : "the principal is still active and not contained: it has sent " + commands);
     }
 
     /** Returns all that is known of a repair when no replica of the metadata group can say more. */

@@ -1,0 +1,55 @@
+package dev.untaint.core.report.scan;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.WriteCursor;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.closure.TraceJob;
+import dev.untaint.core.trace.collection.RequestSet;
+import java.util.List;
+
+/**
+ * What one log group's part of a report reads, and the threads and the memory that it may use.
+ *
+ * @param earlierClosures the committed repairs before {@code closure}, in epoch order
+ */
+public record ClosureScan(
+        History history,
+        Topology topology,
+        Closure closure,
+        List<Closure> earlierClosures,
+        ScanTasks tasks,
+        ReportMemory memory) {
+    public interface StepVisitor {
+        void visit(long offset, ShardInfo shard, RecordView step);
+    }
+
+    /** Returns the context for folds without the members, or throws {@link MemoryBudgetException}. */
+    public TraceContext createContext() {
+        TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
+        TraceContext context = new TraceContext(job, history, topology);
+        context.endOffset = closure.endOffset();
+        long memberCount =
+                closure.batches().stream().mapToLong(MemberBatch::size).sum();
+        memory.createAllocation().growTo(memberCount * RequestSet.BYTES_PER_ID);
+        for (MemberBatch batch : closure.batches()) {
+            context.members.addReceived(batch);
+            context.members.takePending(batch.size());
+        }
+        return context;
+    }
+
+    /** Visits the steps in which {@code members} write, send or emit. Any thread may call. */
+    public void visitWritingSteps(MemberBatch members, StepVisitor visitor) {
+        long fromOffset = history.findFirstOffset(Ids.getTimeMillis(members.ids()[0]));
+        WriteCursor steps = history.createReader().findWrites(members.ids(), fromOffset, closure.endOffset());
+        for (RecordView step; (step = steps.readNext()) != null; ) {
+            visitor.visit(steps.getOffset(), topology.getShard(steps.getShardId()), step);
+        }
+    }
+}

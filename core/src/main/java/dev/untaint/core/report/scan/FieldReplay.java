@@ -1,0 +1,66 @@
+package dev.untaint.core.report.scan;
+
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.read.EventLoader;
+import dev.untaint.core.trace.read.FieldName;
+import dev.untaint.core.trace.read.LargeRecordCache;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Folds one field of a final closure record by record, and shows each to a visitor. It keeps no timeline. One thread
+ * uses it at a time.
+ */
+public final class FieldReplay implements AutoCloseable {
+    private static final int PAGE_RECORDS = 4_096;
+
+    public interface Visitor {
+        /** {@code record} has the events of one record, with the reads of members. Both states are only lent. */
+        void visit(EventBlock record, FoldState before, FoldState after);
+    }
+
+    private final TraceContext context;
+    private final EventLoader loader;
+    private final ReportMemory.Allocation allocation;
+    private final LongArrayList offsets = new LongArrayList();
+    private long lastKeyTerm;
+
+    public FieldReplay(TraceContext context, ReportMemory memory) {
+        this.context = context;
+        loader = new EventLoader(context, LargeRecordCache.REPORT_CAPACITY_BYTES);
+        allocation = memory.createAllocation();
+    }
+
+    /** Returns the state at {@code toOffset}, or before the first record that sees the closure's own repair. */
+    public FoldState replay(FieldName name, long fromOffset, long toOffset, Visitor visitor) {
+        if (name.keyTerm != lastKeyTerm) {
+            lastKeyTerm = name.keyTerm;
+            loader.clearLargeRecords();
+        }
+        FoldState state = new FoldState();
+        for (long nextOffset = fromOffset; nextOffset < toOffset; ) {
+            nextOffset = loader.findOffsets(name, nextOffset, toOffset, PAGE_RECORDS, offsets);
+            for (int index = 0; index < offsets.size(); index++) {
+                long offset = offsets.getLong(index);
+                if (loader.hasReachedEpoch(name, offset, context.job.epoch())) {
+                    return state;
+                }
+                EventBlock record = new EventBlock(offset, 1);
+                loader.loadRecord(name, offset, record);
+                allocation.growTo(loader.getAllocatedBytes());
+                if (record.size() > 0) {
+                    FoldState before = state.copy();
+                    record.applyStep(0, record.size(), state);
+                    visitor.visit(record, before, state);
+                }
+            }
+        }
+        return state;
+    }
+
+    @Override
+    public void close() {
+        allocation.close();
+    }
+}

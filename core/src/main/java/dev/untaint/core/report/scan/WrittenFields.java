@@ -1,0 +1,140 @@
+package dev.untaint.core.report.scan;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.OpCursor;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.field.FieldTable;
+import dev.untaint.core.trace.field.MemberWrites;
+import dev.untaint.core.trace.field.Partitions;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that the members of a final closure wrote in one log group, with the offsets at which their folds start.
+ * It holds no values, so it is much smaller than a tracer. Any thread may read it.
+ */
+public final class WrittenFields {
+    /** A task moves its writes into the tables once it has buffered this many operations. */
+    private static final int MAX_BUFFERED_OPS = 16_384;
+
+    /** A key in one of the tables. */
+    public record Key(FieldTable table, int row) {}
+
+    public final TraceContext context;
+    /** By the index of a key's partition. */
+    public final List<FieldTable> tables =
+            Stream.generate(FieldTable::new).limit(Partitions.COUNT).toList();
+    /** The shards on which members wrote. */
+    public final BitSet shardIds = new BitSet();
+
+    /** Throws {@link MemoryBudgetException} if the scan's memory has no room for the fields and the members. */
+    public WrittenFields(ClosureScan scan) {
+        context = scan.createContext();
+        List<TableWriter> writers = tables.stream()
+                .map(table -> new TableWriter(table, scan.memory().createAllocation()))
+                .toList();
+        scan.tasks().forEachMemberBatch(scan.closure(), members -> loadMembers(scan, members, writers));
+    }
+
+    /** Returns null if no member wrote {@code key}. */
+    public @Nullable Key findKey(int shardId, String key) {
+        long serviceHash = context.getServiceHash(shardId);
+        long keyTerm = ByteSlice.computeHash(serviceHash, key);
+        FieldTable table = tables.get(Partitions.getIndex(keyTerm));
+        int row = table.findKey(keyTerm, serviceHash, key.getBytes(StandardCharsets.UTF_8));
+        return row == NameTable.NOT_FOUND ? null : new Key(table, row);
+    }
+
+    private void loadMembers(ClosureScan scan, MemberBatch members, List<TableWriter> writers) {
+        WriteBuffer buffer = new WriteBuffer(writers);
+        scan.visitWritingSteps(members, buffer);
+        buffer.flush();
+    }
+
+    /** Collects one task's writes by partition, so that it takes each table's lock seldom. */
+    private final class WriteBuffer implements ClosureScan.StepVisitor {
+        private final List<TableWriter> writers;
+        private final List<MemberWrites> buffers =
+                Stream.generate(MemberWrites::new).limit(Partitions.COUNT).toList();
+        private final BitSet writtenShardIds = new BitSet();
+        private int opCount;
+
+        WriteBuffer(List<TableWriter> writers) {
+            this.writers = writers;
+        }
+
+        @Override
+        public void visit(long offset, ShardInfo shard, RecordView step) {
+            if (!writesField(step)) {
+                return;
+            }
+            long serviceHash = context.getServiceHash(shard.id());
+            long keyTerm = Terms.ofKey(serviceHash, step.getKey());
+            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step);
+            writtenShardIds.set(shard.id());
+            opCount += step.getOpCount();
+            if (opCount >= MAX_BUFFERED_OPS) {
+                flush();
+            }
+        }
+
+        void flush() {
+            for (int index = 0; index < buffers.size(); index++) {
+                if (buffers.get(index).getStepCount() > 0) {
+                    writers.get(index).addWrites(buffers.get(index));
+                }
+            }
+            opCount = 0;
+            synchronized (shardIds) {
+                shardIds.or(writtenShardIds);
+            }
+        }
+
+        private static boolean writesField(RecordView step) {
+            for (OpCursor op = step.rewindOps(); op.next(); ) {
+                if (op.getKind().hasField() && !op.getKind().isRead()) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private final class TableWriter implements MemberWrites.Visitor {
+        private final FieldTable table;
+        private final ReportMemory.Allocation allocation;
+
+        TableWriter(FieldTable table, ReportMemory.Allocation allocation) {
+            this.table = table;
+            this.allocation = allocation;
+        }
+
+        synchronized void addWrites(MemberWrites writes) {
+            writes.drain(this);
+            allocation.growTo(table.getAllocatedBytes());
+        }
+
+        @Override
+        public int visitKey(long serviceHash, long keyTerm, byte[] key) {
+            return table.findOrAddKey(keyTerm, serviceHash, key);
+        }
+
+        @Override
+        public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
+            int row = table.findOrAddField(keyRow, fieldTerm, field);
+            long startOffset = table.get(row, FieldTable.Column.START_OFFSET);
+            table.set(
+                    row,
+                    FieldTable.Column.START_OFFSET,
+                    Math.min(startOffset, context.earlierClosures.findCleanOffset(offset)));
+        }
+    }
+}

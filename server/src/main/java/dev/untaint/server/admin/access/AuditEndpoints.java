@@ -1,0 +1,123 @@
+package dev.untaint.server.admin.access;
+
+import dev.untaint.core.coordinator.AuditEntry;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.routing.AccessControl;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.routing.Routing;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads the audit log, and records the exports that any node serves. */
+public final class AuditEndpoints {
+    private static final String EXPORTS_PATH = AccessControl.INTERNAL_PATH + "exports";
+    private static final int MAX_SCANNED_ENTRIES = 10_000;
+    private static final List<String> FILTERS = List.of("actor", "action", "target");
+    private static final List<String> COLUMNS =
+            List.of("sequence", "time", "actor", "action", "target", "details", "outcome");
+
+    private record Export(String actor, String target, String list) {}
+
+    private final LocalReplicas local;
+    private final Routing routing;
+    private final LeaderClient leaders;
+
+    public AuditEndpoints(AdminServices services) {
+        local = services.local();
+        routing = services.routing();
+        leaders = services.leaders();
+    }
+
+    public void register(RoutesConfig routes) {
+        routes.get(
+                "/v1/audit",
+                routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listEntries),
+                QueryCheck.acceptList(FILTERS));
+        routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
+        routes.beforeMatched("/v1/history", context -> recordClusterExport(context, "history"));
+        for (String list : List.of("requests", "key-history")) {
+            routes.beforeMatched("/v1/" + list, context -> {
+                if (!Lists.isPaged(context)) {
+                    recordClusterExport(context, list);
+                }
+            });
+        }
+    }
+
+    private void recordClusterExport(Context context, String list) throws IOException {
+        if (!Routing.isGroupCall(context)) {
+            recordExport(
+                    leaders,
+                    context,
+                    "cluster",
+                    context.queryString() == null ? list : list + "?" + context.queryString());
+        }
+    }
+
+    /** Records that the caller of {@code context} exports a list of a repair. */
+    public static void recordExport(LeaderClient leaders, Context context, long repairId, String list)
+            throws IOException {
+        recordExport(leaders, context, "repair " + repairId, list);
+    }
+
+    private static void recordExport(LeaderClient leaders, Context context, String target, String list)
+            throws IOException {
+        Export export = new Export(AccessControl.getIdentity(context).name(), target, list);
+        leaders.call(LeaderClient.COORDINATOR, "POST", EXPORTS_PATH, export, LeaderClient.LONG_TIMEOUT)
+                .close();
+    }
+
+    private void appendExport(Context context) {
+        Export export = Json.readBody(context, Export.class);
+        local.submitAs(export.actor, AuditEntry.EXPORT, export.target, export.list, new MetadataCommand.Barrier());
+        Json.respond(context, Map.of());
+    }
+
+    private void listEntries(Context context) throws Exception {
+        Predicate<JsonNode> filter = Parameters.createFilter(context, FILTERS);
+        Lists.respond(context, COLUMNS, (cursor, limit) -> readPage(cursor, limit, filter));
+    }
+
+    private Lists.Page readPage(@Nullable String cursor, int limit, Predicate<JsonNode> filter) {
+        long before = cursor == null ? Long.MAX_VALUE : Parameters.parseCount("cursor", cursor);
+        List<AuditEntry> entries = local.readCoordinator(
+                coordinator -> coordinator.getAdminRecords().listAuditEntries(before, MAX_SCANNED_ENTRIES));
+        List<ObjectNode> rows = new ArrayList<>();
+        int scannedCount = 0;
+        while (scannedCount < entries.size() && rows.size() < limit) {
+            ObjectNode row = createRow(entries.get(scannedCount++));
+            if (filter.test(row)) {
+                rows.add(row);
+            }
+        }
+        boolean hasMore = scannedCount < entries.size() || scannedCount == MAX_SCANNED_ENTRIES;
+        return new Lists.Page(
+                rows, hasMore ? Long.toString(entries.get(scannedCount - 1).sequence()) : null, null);
+    }
+
+    private static ObjectNode createRow(AuditEntry entry) {
+        AuditEntry.Action action = entry.action();
+        return Json.createObject()
+                .put("sequence", entry.sequence())
+                .put("time", Json.formatTime(action.timeMillis()))
+                .put("actor", action.actor())
+                .put("action", action.name())
+                .put("target", action.target())
+                .put("details", action.details())
+                .put("outcome", entry.outcome());
+    }
+}

@@ -1,0 +1,42 @@
+package dev.untaint.server.admin.cache;
+
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.server.admin.format.RequestRows;
+import java.util.List;
+
+/** The lists of a repair, with their CSV columns and their filters. */
+public enum RepairList {
+    REQUESTS("requests", String.join(" ", RequestRows.COLUMNS) + " marked cause_request_id", "service handler marked"),
+    CHANGES("changes", "service key field before after", "service key"),
+    EFFECTS("effects", "effect_id request_id service type status payload", "service type status"),
+    VIOLATIONS("violations", "service key rule", "service"),
+    EXPOSED("exposed", "request_id principal time", "principal"),
+    UNDONE("undone", String.join(" ", RequestRows.COLUMNS) + " cause_request_id input", "service handler"),
+    TIMED_OUT("timed-out", "request_id service", "service");
+
+    private final String path;
+    private final String columns;
+    private final String filters;
+
+    RepairList(String path, String columns, String filters) {
+        this.path = path;
+        this.columns = columns;
+        this.filters = filters;
+    }
+
+    public String getPath() {
+        return path;
+    }
+
+    public ReportPart getPart() {
+        return this == REQUESTS ? ReportPart.MEMBERS : ReportPart.valueOf(name());
+    }
+
+    public List<String> getColumns() {
+        return List.of(columns.split(" "));
+    }
+
+    public List<String> getFilters() {
+        return List.of(filters.split(" "));
+    }
+}

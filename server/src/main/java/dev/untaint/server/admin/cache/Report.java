@@ -1,0 +1,180 @@
+package dev.untaint.server.admin.cache;
+
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.exposed.ExposedList;
+import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RowFile;
+import dev.untaint.server.admin.format.RowJson;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the coordinator has computed about one repair, either as a plan or once it has committed. Thread-safe. */
+public final class Report implements AutoCloseable {
+    /** A call waits this long for a section, so that a small report needs no polling. */
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
+
+    /** A list or a section, with what it may lack. */
+    public record Result<T>(T value, ReportGaps gaps) {}
+
+    /**
+     * What a report describes. A plan's closure changes when another repair commits.
+     *
+     * @param epoch the repair's, or for a plan the one that it would get
+     */
+    record Subject(long repairId, boolean committed, int epoch) {}
+
+    private interface SectionBuilder<T> {
+        T build(ReportBlock.Source blocks, Callable<RowFile> files, ReportMemory memory) throws Exception;
+    }
+
+    private final Subject subject;
+    private final long createdMillis;
+    private final ReportSources sources;
+    private final ReportSection<Result<RequestsSection>> requests;
+    private final ReportSection<Result<ChangesSection>> changes;
+    private final ReportSection<Result<RowFile>> exposed;
+    private final ReportSection<WorklistSection> worklist;
+    private List<Object> worklistVersion = List.of();
+
+    Report(Subject subject, long createdMillis, ReportSources sources) {
+        this.subject = subject;
+        this.createdMillis = createdMillis;
+        this.sources = sources;
+        requests = createSection(
+                ReportPart.MEMBERS, (blocks, files, memory) -> RequestsSection.build(blocks, files.call(), memory));
+        changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
+        exposed = createSection(ReportPart.EXPOSED, this::buildExposed);
+        worklist = new ReportSection<>(
+                sources.directory(),
+                sources.budget(),
+                (files, memory) -> WorklistSection.build(sources.groups(), subject.repairId, files.call(), memory));
+    }
+
+    Subject getSubject() {
+        return subject;
+    }
+
+    /** Returns the time that identifies this computation of the report. */
+    public String formatCreationTime() {
+        return Json.formatTime(createdMillis);
+    }
+
+    boolean isRunning() {
+        return Stream.of(requests, changes, exposed, worklist).anyMatch(ReportSection::isRunning);
+    }
+
+    /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
+    public Result<RowFile> getRows(RepairList list) throws InterruptedException {
+        return switch (list) {
+            case REQUESTS -> {
+                Result<RequestsSection> section = requests.getResult(POLL_TIMEOUT);
+                yield new Result<>(section.value.rows(), section.gaps);
+            }
+            case CHANGES -> getChangeRows(ChangesSection::changes, !subject.committed);
+            case EFFECTS -> getChangeRows(ChangesSection::effects, !subject.committed);
+            case VIOLATIONS -> getChangeRows(ChangesSection::violations, true);
+            case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
+            case UNDONE, TIMED_OUT ->
+                throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
+        };
+    }
+
+    private Result<RowFile> getChangeRows(Function<ChangesSection, RowFile> getFile, boolean needsShards)
+            throws InterruptedException {
+        Result<ChangesSection> section = changes.getResult(POLL_TIMEOUT);
+        return new Result<>(getFile.apply(section.value), needsShards ? section.gaps : new ReportGaps());
+    }
+
+    /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
+    public WorklistSection getWorklist(List<Object> version) throws InterruptedException {
+        discardOutdatedWorklist(version);
+        return worklist.getResult(POLL_TIMEOUT);
+    }
+
+    /** Each computation is served at least once, so a running resubmission cannot starve the callers. */
+    private synchronized void discardOutdatedWorklist(List<Object> version) {
+        WorklistSection served = worklist.findServedResult();
+        if (served != null && !version.equals(worklistVersion)) {
+            worklist.discardResult(served);
+        }
+        if (!worklist.hasStarted()) {
+            worklistVersion = version;
+        }
+    }
+
+    /** Has each section computed again that lacks the answer of a shard which answers now. */
+    public void retryUnresponsiveShards() throws InterruptedException {
+        retryUnresponsiveShards(changes);
+        retryUnresponsiveShards(exposed);
+    }
+
+    private <T> void retryUnresponsiveShards(ReportSection<Result<T>> section) throws InterruptedException {
+        Result<T> served = section.findServedResult();
+        if (served != null && sources.isAnyResponsive(served.gaps.getUnresponsiveShardNames())) {
+            section.discardResult(served);
+        }
+    }
+
+    /** Returns the sections that are ready. {@code changes} and {@code exposed} run in turn, to need less memory. */
+    public ObjectNode createSummary() throws InterruptedException {
+        ObjectNode json = Json.createObject()
+                .put("ready", false)
+                .putNull("error")
+                .put("as_of", formatCreationTime())
+                .put("committed", subject.committed)
+                .putNull("requests")
+                .putNull("changes")
+                .putNull("exposed");
+        try {
+            changes.start();
+            requests.start();
+            json.set("changes", summarizeSection(changes, ChangesSection::summary));
+            exposed.start();
+            json.set("requests", summarizeSection(requests, RequestsSection::describeSummary));
+            json.set("exposed", summarizeSection(exposed, rows -> Map.of("total", rows.getRowCount())));
+            return json.put("ready", true);
+        } catch (ApiException error) {
+            if (!error.isNotReady() && !error.isUnavailable()) {
+                throw error;
+            }
+            return error.isUnavailable() ? json.put("error", error.getMessage()) : json;
+        }
+    }
+
+    @Override
+    public void close() {
+        Stream.of(requests, changes, exposed, worklist).forEach(ReportSection::close);
+    }
+
+    private static <T> ObjectNode summarizeSection(ReportSection<Result<T>> section, Function<T, Object> getSummary)
+            throws InterruptedException {
+        Result<T> result = section.getResult(POLL_TIMEOUT.dividedBy(3));
+        return RowJson.addGaps(getSummary.apply(result.value), result.gaps);
+    }
+
+    private <T> ReportSection<Result<T>> createSection(ReportPart part, SectionBuilder<T> builder) {
+        return new ReportSection<>(sources.directory(), sources.budget(), (files, memory) -> {
+            ReportGaps gaps = new ReportGaps();
+            return new Result<>(builder.build(gaps.extractFrom(sources.readPart(subject, part)), files, memory), gaps);
+        });
+    }
+
+    private RowFile buildExposed(ReportBlock.Source source, Callable<RowFile> files, ReportMemory memory)
+            throws Exception {
+        try (SpooledBlocks blocks = SpooledBlocks.readAll(source, sources.directory())) {
+            RowFile rows = files.call();
+            ExposedList.forEachLine(blocks, memory, rows::append);
+            rows.finish();
+            return rows;
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.untaint.server.admin.cache;
+
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.routing.GroupCalls;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.scan.GroupReportEndpoints;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Set;
+
+/**
+ * What the coordinator computes its reports from. Thread-safe.
+ *
+ * @param directory for temporary files
+ */
+record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, MemoryBudget budget) {
+    private static final Duration CLOSURE_POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Returns what a report of the repair describes now, or throws 409 if the repair is cancelled. */
+    Report.Subject getSubject(long repairId) {
+        RepairStatus status = local.getStatus(repairId);
+        if (status.phase() == RepairStatus.Phase.CANCELLED) {
+            throw ApiException.createConflict("repair " + repairId + " is cancelled");
+        }
+        Repair.Committed commit = status.repair().findCommit();
+        int epoch = commit != null ? commit.epoch() : local.readCoordinator(Coordinator::getEpoch) + 1;
+        return new Report.Subject(repairId, commit != null, epoch);
+    }
+
+    /**
+     * Returns the blocks of all groups. Reading them waits while the repair is being traced, and while its shards write
+     * their records. It ends with 202 once {@code subject} is outdated, since the groups' parts may then disagree.
+     */
+    ReportBlock.Source readPart(Report.Subject subject, ReportPart part) {
+        return sink -> {
+            while (!isReadable(subject)) {
+                Thread.sleep(CLOSURE_POLL_INTERVAL);
+            }
+            GroupReportEndpoints.mergeParts(groups, subject.repairId(), part).forEachBlock(sink);
+            requireCurrent(subject);
+        };
+    }
+
+    boolean isAnyResponsive(Set<String> shardNames) throws InterruptedException {
+        try {
+            return !shardNames.isEmpty()
+                    && groups
+                            .getFromAll(
+                                    GroupReportEndpoints.RESPONSIVE_SHARDS_PATH,
+                                    String[].class,
+                                    LeaderClient.LONG_TIMEOUT)
+                            .stream()
+                            .flatMap(Arrays::stream)
+                            .anyMatch(shardNames::contains);
+        } catch (ApiException _) {
+            return false; // Without one of the groups, a new computation would fail too.
+        }
+    }
+
+    private boolean isReadable(Report.Subject subject) {
+        requireCurrent(subject);
+        return subject.committed()
+                ? local.getStatus(subject.repairId()).phase() == RepairStatus.Phase.DONE
+                : local.readCoordinator(coordinator -> coordinator.requestClosure(subject.repairId()));
+    }
+
+    private void requireCurrent(Report.Subject subject) {
+        if (!getSubject(subject.repairId()).equals(subject)) {
+            throw ApiException.createNotReady();
+        }
+    }
+}

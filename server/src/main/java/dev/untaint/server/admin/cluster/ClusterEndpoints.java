@@ -1,0 +1,150 @@
+package dev.untaint.server.admin.cluster;
+
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.GroupCalls;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.routing.Routing;
+import dev.untaint.server.replica.NodeReplicas;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** The calls about the whole cluster: its status, checkpoints and counters. */
+public final class ClusterEndpoints {
+    private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
+
+    private record GroupStatus(
+            String leader, long pendingSends, long pendingEffects, long historyBytes, List<String> downShards) {}
+
+    private record ClusterStatus(
+            String coordinator,
+            List<String> logLeaders,
+            long pendingSends,
+            long pendingEffects,
+            long historyBytes,
+            List<String> downShards) {}
+
+    private record CoordinatorName(String coordinator) {}
+
+    private final NodeReplicas replicas;
+    private final LocalReplicas local;
+    private final Routing routing;
+    private final LeaderClient leaders;
+    private final GroupCalls groups;
+
+    public ClusterEndpoints(AdminServices services) {
+        replicas = services.replicas();
+        local = services.local();
+        routing = services.routing();
+        leaders = services.leaders();
+        groups = services.groups();
+    }
+
+    public void register(RoutesConfig routes) {
+        routes.get(
+                "/v1/status",
+                routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus),
+                QueryCheck.accept("group"));
+        routes.get(
+                "/v1/coordinator",
+                routing.onCoordinator(
+                        LeaderClient.SHORT_TIMEOUT,
+                        context -> Json.respond(
+                                context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
+        routes.post(
+                "/v1/checkpoints",
+                routing.byGroup(
+                        CHECKPOINT_TIMEOUT,
+                        this::createCheckpoint,
+                        routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)),
+                QueryCheck.accept("group"));
+        routes.get(
+                "/v1/counters",
+                context -> Json.respond(
+                        context,
+                        Map.of(
+                                "cpu_nanos",
+                                ProcessHandle.current()
+                                        .info()
+                                        .totalCpuDuration()
+                                        .orElseThrow()
+                                        .toNanos())));
+    }
+
+    private void getGroupStatus(Context context) {
+        Topology topology = replicas.getContext().topology().get();
+        List<StreamState> streams = local.readGroup(LogGroup::getStreams);
+        List<String> downShards = local.readGroup(group -> streams.stream()
+                .map(StreamState::shardId)
+                .filter(group::isShardDown)
+                .map(shardId -> topology.getShard(shardId).getName())
+                .toList());
+        Json.respond(
+                context,
+                new GroupStatus(
+                        replicas.getNodeName(),
+                        streams.stream()
+                                .mapToLong(stream -> stream.summary().pendingSends())
+                                .sum(),
+                        streams.stream()
+                                .mapToLong(stream -> stream.summary().pendingEffects())
+                                .sum(),
+                        replicas.getHistoryBytes(),
+                        downShards));
+    }
+
+    private void getClusterStatus(Context context) throws Exception {
+        List<GroupStatus> statuses = collectGroupStatuses();
+        if (statuses.size() > 1 && statuses.stream().allMatch(group -> group.pendingSends == 0)) {
+            // A child request may have sent another in a group that had answered, and ended before its own answered.
+            statuses = collectGroupStatuses();
+        }
+        try (InputStream body = leaders.get(LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
+            Json.respond(
+                    context,
+                    new ClusterStatus(
+                            Json.MAPPER.readValue(body, CoordinatorName.class).coordinator,
+                            statuses.stream().map(GroupStatus::leader).toList(),
+                            statuses.stream()
+                                    .mapToLong(GroupStatus::pendingSends)
+                                    .sum(),
+                            statuses.stream()
+                                    .mapToLong(GroupStatus::pendingEffects)
+                                    .sum(),
+                            statuses.stream()
+                                    .mapToLong(GroupStatus::historyBytes)
+                                    .sum(),
+                            statuses.stream()
+                                    .flatMap(group -> group.downShards.stream())
+                                    .toList()));
+        }
+    }
+
+    private List<GroupStatus> collectGroupStatuses() throws InterruptedException {
+        return groups.getFromAll("/v1/status", GroupStatus.class, LeaderClient.SHORT_TIMEOUT);
+    }
+
+    private void createCheckpoint(Context context) {
+        local.readGroup(_ -> replicas.createCheckpoint()).join();
+        Json.respond(context, Map.of());
+    }
+
+    private void createCheckpoints(Context context) throws IOException {
+        local.submit(context, "checkpoint.create", "cluster", "", new MetadataCommand.Barrier());
+        for (int group = 0; group < routing.getGroupCount(); group++) {
+            routing.callGroup(context, group, CHECKPOINT_TIMEOUT).close();
+        }
+        Json.respond(context, Map.of());
+    }
+}

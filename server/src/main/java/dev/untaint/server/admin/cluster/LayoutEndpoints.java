@@ -1,0 +1,164 @@
+package dev.untaint.server.admin.cluster;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.LayoutState;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.LayoutStatus;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.routing.Routing;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that show and change the layout. The coordinator answers them. A call that starts a change returns once
+ * that is durable, and may be repeated. The cluster file only says which nodes exist.
+ */
+public final class LayoutEndpoints {
+    private record GroupRequest(@Nullable Integer group) {}
+
+    private record MoveRequest(
+            @Nullable String node, @Nullable Integer group) {}
+
+    /** Without {@code source}, the shard of the service with the most keys is split. */
+    private record ShardRequest(
+            @Nullable String node, @Nullable String source) {}
+
+    private record ShardJson(String node, String service, int shard, int shardId, int logGroup, double keyShare) {}
+
+    private record ChangeJson(String description, long copiedBytes, int handoverAttempts, String waitingFor) {}
+
+    private record LayoutJson(
+            int version,
+            int logGroups,
+            List<ShardJson> shards,
+            @Nullable ChangeJson change) {}
+
+    private final LocalReplicas local;
+    private final Routing routing;
+    private final Supplier<ClusterFile> cluster;
+
+    public LayoutEndpoints(LocalReplicas local, Routing routing, Supplier<ClusterFile> cluster) {
+        this.local = local;
+        this.routing = routing;
+        this.cluster = cluster;
+    }
+
+    public void register(RoutesConfig routes) {
+        routes.get("/v1/layout", createHandler(_ -> new MetadataCommand.Barrier()));
+        routes.post("/v1/layout/groups", createHandler(this::parseGroupRequest));
+        routes.post("/v1/layout/moves", createHandler(this::parseMoveRequest));
+        routes.post("/v1/layout/shards", createHandler(this::parseShardRequest));
+        routes.post("/v1/layout/cancel", createHandler(_ -> new MetadataCommand.CancelLayoutChange()));
+    }
+
+    private Handler createHandler(Function<Context, MetadataCommand> parseRequest) {
+        return routing.onCoordinator(LeaderClient.LONG_TIMEOUT, context -> {
+            readStatus(); // Only the coordinator's cluster file counts.
+            MetadataCommand command = parseRequest.apply(context);
+            if (command instanceof MetadataCommand.LayoutCommand) {
+                local.submit(context, "layout.change", "cluster", context.path() + " " + context.body(), command);
+            } else {
+                local.submit(command);
+            }
+            Json.respond(context, createJson(readStatus()));
+        });
+    }
+
+    private LayoutStatus readStatus() {
+        return local.readCoordinator(Coordinator::getLayoutStatus);
+    }
+
+    private MetadataCommand parseGroupRequest(Context context) {
+        int group = requireMember("group", Json.readBody(context, GroupRequest.class).group);
+        if (cluster.get().getLogNodes(group).isEmpty()) {
+            throw ApiException.createNotFound("the coordinator's cluster file has no log group " + group);
+        }
+        return new MetadataCommand.ChangeLayout(new LayoutChange.AddGroup(group));
+    }
+
+    private MetadataCommand parseMoveRequest(Context context) {
+        MoveRequest request = Json.readBody(context, MoveRequest.class);
+        return new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(
+                getNode(requireMember("node", request.node)).shardId(), requireMember("group", request.group)));
+    }
+
+    private MetadataCommand parseShardRequest(Context context) {
+        ShardRequest request = Json.readBody(context, ShardRequest.class);
+        ServiceNodeConfig node = getNode(requireMember("node", request.node));
+        Topology topology = readStatus().topology();
+        int namedId = request.source == null ? -1 : getNode(request.source).shardId();
+        ShardInfo source = topology.getShards().stream()
+                .filter(shard -> shard.service().equals(node.service()) && (namedId < 0 || shard.id() == namedId))
+                .max(Comparator.comparingDouble(shard -> topology.getKeyShare(shard.id())))
+                .orElseThrow(() -> ApiException.createInvalid("service " + node.service() + " has no active shard"
+                        + (request.source == null ? "" : " named " + request.source)));
+        return new MetadataCommand.ChangeLayout(topology.createSplit(source.id(), node.toShardInfo()));
+    }
+
+    private ServiceNodeConfig getNode(String name) {
+        return cluster.get().getServiceNodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        ApiException.createNotFound("the coordinator's cluster file has no service node " + name));
+    }
+
+    private static <T> T requireMember(String name, @Nullable T value) {
+        if (value == null) {
+            throw ApiException.createInvalid("the body needs " + name);
+        }
+        return value;
+    }
+
+    private LayoutJson createJson(LayoutStatus status) {
+        Map<Integer, String> names = new HashMap<>();
+        cluster.get().getServiceNodes().forEach(node -> names.put(node.shardId(), node.name()));
+        Topology topology = status.topology();
+        LayoutState.Transfer transfer = status.transfer();
+        return new LayoutJson(
+                topology.getVersion(),
+                topology.getGroupCount(),
+                topology.getShards().stream()
+                        .map(shard -> new ShardJson(
+                                names.getOrDefault(shard.id(), shard.getName()),
+                                shard.service(),
+                                shard.index(),
+                                shard.id(),
+                                shard.group(),
+                                topology.getKeyShare(shard.id())))
+                        .toList(),
+                transfer == null
+                        ? null
+                        : new ChangeJson(
+                                describeChange(transfer.change(), names),
+                                status.copiedBytes(),
+                                transfer.attemptCount(),
+                                status.waitingFor()));
+    }
+
+    private static String describeChange(LayoutChange change, Map<Integer, String> names) {
+        return switch (change) {
+            case LayoutChange.AddGroup(int group) -> "add log group " + group;
+            case LayoutChange.MoveStream(int shardId, int group) ->
+                "move " + names.get(shardId) + " to log group " + group;
+            case LayoutChange.SplitShard split ->
+                "split " + names.get(split.shardId()) + " from " + names.get(split.sourceShardId());
+        };
+    }
+}

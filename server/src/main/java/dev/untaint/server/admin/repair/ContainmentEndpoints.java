@@ -1,0 +1,144 @@
+package dev.untaint.server.admin.repair;
+
+import dev.untaint.core.coordinator.ContainmentStatus;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.PolicyControl;
+import dev.untaint.core.repair.Containment;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.ContainmentStatusJson;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.SelectorJson;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.routing.Routing;
+import dev.untaint.server.admin.search.KnownPrincipals;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that contain principals. The coordinator answers them. */
+public final class ContainmentEndpoints {
+    private static final String PATH = "/v1/containments";
+    private static final int MAX_PRINCIPAL_LENGTH = 4_096;
+
+    private record ContainRequest(
+            @Nullable String principal,
+            @Nullable String from,
+            @Nullable Boolean allowUnknown,
+            @Nullable Boolean allowNarrowing,
+            @Nullable Long maxHeld) {}
+
+    private record LiftRequest(
+            @Nullable String principal, @Nullable Long maxHeld) {}
+
+    private final LocalReplicas local;
+    private final Routing routing;
+    private final KnownPrincipals principals;
+
+    public ContainmentEndpoints(AdminServices services) {
+        local = services.local();
+        routing = services.routing();
+        principals = new KnownPrincipals(services);
+    }
+
+    public void register(RoutesConfig routes) {
+        principals.register(routes);
+        routes.get(PATH, routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::respondWithStatus));
+        routes.post(PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::containPrincipal));
+        routes.post(PATH + "/lift", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::liftContainment));
+    }
+
+    private void containPrincipal(Context context) throws InterruptedException {
+        local.requireTracking();
+        ContainRequest request = Json.readBody(context, ContainRequest.class);
+        String principal = requirePrincipal(request.principal);
+        String from = request.from;
+        long nowMillis = local.getClusterTimeMillis();
+        long fromMillis = from == null ? 0 : Math.max(1, SelectorJson.parseTime("from", from));
+        if (fromMillis > nowMillis) {
+            throw ApiException.createInvalid("from " + from + " is in the future");
+        }
+        boolean allowsNarrowing = Boolean.TRUE.equals(request.allowNarrowing);
+        ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
+        Containment current = status.findContainment(principal);
+        boolean narrows = current != null && fromMillis > current.fromMillis();
+        if (current == null && !Boolean.TRUE.equals(request.allowUnknown)) {
+            principals.findProblem(principal).ifPresent(problem -> {
+                throw createUnconfirmedError("unknown", problem);
+            });
+        } else if (narrows && !allowsNarrowing) {
+            throw createUnconfirmedError(
+                    "narrowing",
+                    "the principal is already contained from an earlier time, and " + describeHeld(status)
+                            + "; those that only its requests before " + Json.formatTime(fromMillis)
+                            + " have tainted would be executed");
+        } else if (narrows) {
+            checkMaxHeld(status, request.maxHeld);
+        }
+        local.submit(
+                context,
+                "containment.create",
+                "principal " + principal,
+                from == null ? "" : (narrows ? "narrowed to " : "") + "from " + Json.formatTime(fromMillis),
+                new MetadataCommand.Contain(principal, fromMillis, nowMillis, !allowsNarrowing));
+        respondWithStatus(context);
+    }
+
+    private void liftContainment(Context context) {
+        LiftRequest request = Json.readBody(context, LiftRequest.class);
+        String principal = requirePrincipal(request.principal);
+        ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
+        if (status.findContainment(principal) != null) {
+            checkMaxHeld(status, request.maxHeld);
+        }
+        local.submit(
+                context,
+                "containment.lift",
+                "principal " + principal,
+                describeHeld(status),
+                new MetadataCommand.Lift(principal));
+        respondWithStatus(context);
+    }
+
+    /** Throws 409 if more may be held than the {@code maxHeld} effects and child requests that a person confirmed. */
+    private static void checkMaxHeld(ContainmentStatus status, @Nullable Long maxHeld) {
+        if (maxHeld == null) {
+            return;
+        }
+        if (maxHeld < 0) {
+            throw ApiException.createInvalid("max_held must not be negative, but is " + maxHeld);
+        }
+        if (status.heldEffects() + status.heldChildren() > maxHeld
+                || !status.uncounted().isEmpty()) {
+            throw ApiException.createConflict(
+                    "nothing was released: at most " + maxHeld + " were confirmed, but " + describeHeld(status));
+        }
+    }
+
+    private static String describeHeld(ContainmentStatus status) {
+        return status.heldEffects() + " effects and " + status.heldChildren() + " child requests are held"
+                + (status.uncounted().isEmpty() ? "" : ", not counting " + String.join(", ", status.uncounted()));
+    }
+
+    private static ApiException createUnconfirmedError(String kind, String reason) {
+        return new ApiException(
+                HttpStatus.CONFLICT,
+                "unconfirmed_" + kind,
+                reason + "; nothing was changed. To confirm, set allow_" + kind + " (--allow-" + kind + ")");
+    }
+
+    /** The empty principal is that of every anonymous request, and more likely an unset variable than meant. */
+    private static String requirePrincipal(@Nullable String principal) {
+        if (principal == null || principal.isEmpty() || principal.length() > MAX_PRINCIPAL_LENGTH) {
+            throw ApiException.createInvalid(
+                    "the body needs a principal of 1 to " + MAX_PRINCIPAL_LENGTH + " characters");
+        }
+        return principal;
+    }
+
+    private void respondWithStatus(Context context) {
+        Json.respond(context, ContainmentStatusJson.of(local.readPolicy(PolicyControl::getContainmentStatus)));
+    }
+}

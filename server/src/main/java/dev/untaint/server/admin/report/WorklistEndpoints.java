@@ -1,0 +1,261 @@
+package dev.untaint.server.admin.report;
+
+import dev.untaint.core.coordinator.AuditEntry;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.coordinator.SignOff;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.report.worklist.Worklist;
+import dev.untaint.core.report.worklist.WorklistView;
+import dev.untaint.server.admin.cache.RepairList;
+import dev.untaint.server.admin.cache.Reports;
+import dev.untaint.server.admin.cache.WorklistSection;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.routing.AccessControl;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.routing.Routing;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The calls that list and sign off the effects that need a person. The coordinator answers them. */
+public final class WorklistEndpoints {
+    private static final String PATH = "/v1/repairs/{id}/worklist";
+    private static final int MAX_EFFECT_IDS = 10_000;
+    private static final int MAX_NOTE_LENGTH = 1_000;
+    private static final int MAX_NAMED_IDS = 10;
+
+    /** {@code reviewedTotal} and {@code reviewedOpen} are the counts of the chosen categories that the signer saw. */
+    private record SignOffRequest(
+            @Nullable String note,
+            @Nullable List<String> effectIds,
+            @Nullable String service,
+            @Nullable String type,
+            @Nullable String status,
+            boolean all,
+            @Nullable Long reviewedTotal,
+            @Nullable Long reviewedOpen) {
+        boolean matches(SignOff.Category category) {
+            return (service == null || service.equals(category.service()))
+                    && (type == null || type.equals(category.type()))
+                    && (status == null || status.equals(category.status()));
+        }
+    }
+
+    private final AdminServices services;
+    private final LocalReplicas local;
+    private final Reports reports;
+
+    public WorklistEndpoints(AdminServices services, Reports reports) {
+        this.reports = reports;
+        this.services = services;
+        local = services.local();
+    }
+
+    public void register(RoutesConfig routes) {
+        Routing routing = services.routing();
+        routes.get(
+                PATH,
+                routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listItems),
+                QueryCheck.acceptList(RepairList.EFFECTS.getFilters()).add("open"));
+        routes.get(PATH + "/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
+        routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
+    }
+
+    private WorklistSection getWorklist(Context context) throws InterruptedException {
+        long repairId = Parameters.getRepairId(context);
+        if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
+            throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
+        }
+        return reports.getReport(repairId, false)
+                .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)));
+    }
+
+    private WorklistView createView(Context context, Worklist worklist) {
+        return worklist.createView(listSignOffs(context));
+    }
+
+    private List<SignOff> listSignOffs(Context context) {
+        long repairId = Parameters.getRepairId(context);
+        return local.readCoordinator(
+                coordinator -> coordinator.getAdminRecords().listSignOffs(repairId));
+    }
+
+    private void getSummary(Context context) throws InterruptedException {
+        Json.respond(
+                context, createView(context, getWorklist(context).worklist()).createSummary());
+    }
+
+    private void listItems(Context context) throws Exception {
+        WorklistSection section = getWorklist(context);
+        WorklistView view = createView(context, section.worklist());
+        Parameters.checkChoice(context, "status", Worklist.STATUSES);
+        boolean open = Parameters.isTrue(context, "open");
+        boolean anyState = context.queryParam("open") == null;
+        Predicate<JsonNode> filter = services.createFilter(context, RepairList.EFFECTS.getFilters())
+                .and(row -> anyState || open != row.hasNonNull("sign_off"));
+        if (!Lists.isPaged(context)) {
+            local.submit(
+                    context,
+                    AuditEntry.EXPORT,
+                    "repair " + Parameters.getRepairId(context),
+                    "worklist",
+                    new MetadataCommand.Barrier());
+        }
+        List<String> columns = Stream.concat(
+                        RepairList.EFFECTS.getColumns().stream(),
+                        Stream.of("sign_off/actor", "sign_off/time", "sign_off/note", "later_sign_offs"))
+                .toList();
+        Lists.respond(context, columns, (cursor, limit) -> section.readPage(view, cursor, limit, filter));
+    }
+
+    private void signOff(Context context) throws InterruptedException {
+        SignOffRequest request = Json.readBody(context, SignOffRequest.class);
+        String note = validate(request);
+        Worklist worklist;
+        try {
+            worklist = getWorklist(context).worklist();
+        } catch (ApiException error) {
+            // A 202 would say that the sign-off was accepted.
+            throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
+        }
+        submitSignOff(context, request, note, worklist);
+    }
+
+    /** One at a time, so that each sign-off is checked against all earlier ones. */
+    private synchronized void submitSignOff(Context context, SignOffRequest request, String note, Worklist worklist) {
+        String actor = AccessControl.getIdentity(context).name();
+        List<SignOff> earlier = listSignOffs(context);
+        WorklistView view = worklist.createView(earlier);
+        // A client repeats a call whose response was lost, and that must add nothing.
+        Predicate<SignOff> isSame =
+                other -> other.actor().equals(actor) && other.note().equals(note);
+        long[] effectIds = request.effectIds == null
+                ? new long[0]
+                : parseEffectIds(request.effectIds, worklist)
+                        .filter(id -> view.listSignOffs(id, Objects.requireNonNull(worklist.findCategory(id))).stream()
+                                .noneMatch(isSame))
+                        .toArray();
+        List<SignOff.CategorySize> categories = request.effectIds == null
+                ? selectCategories(request, view, earlier.stream().filter(isSame))
+                : List.of();
+        if (effectIds.length > 0 || !categories.isEmpty()) {
+            long repairId = Parameters.getRepairId(context);
+            SignOff signOff = new SignOff(repairId, actor, local.getClusterTimeMillis(), note, effectIds, categories);
+            local.submit(
+                    context,
+                    "worklist.sign_off",
+                    "repair " + repairId,
+                    describe(signOff),
+                    new MetadataCommand.AddSignOff(signOff));
+        }
+        ObjectNode summary =
+                Json.MAPPER.valueToTree(createView(context, worklist).createSummary());
+        Json.respond(
+                context,
+                summary.put(
+                        "signed",
+                        effectIds.length
+                                + categories.stream()
+                                        .mapToLong(SignOff.CategorySize::effectCount)
+                                        .sum()));
+    }
+
+    /** Returns the note. */
+    private static String validate(SignOffRequest request) {
+        boolean byCategory = request.service != null || request.type != null || request.status != null;
+        if (Stream.of(request.effectIds != null, byCategory, request.all)
+                        .filter(given -> given)
+                        .count()
+                != 1) {
+            throw ApiException.createInvalid(
+                    "a sign-off needs exactly one of: effect_ids; service, type and status; all");
+        }
+        if (request.effectIds != null && (request.reviewedTotal != null || request.reviewedOpen != null)) {
+            throw ApiException.createInvalid("reviewed_total and reviewed_open do not apply to effect_ids");
+        }
+        if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
+            throw ApiException.createInvalid("a sign-off needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
+        }
+        return request.note;
+    }
+
+    private static LongStream parseEffectIds(List<String> ids, Worklist worklist) {
+        if (ids.isEmpty() || ids.size() > MAX_EFFECT_IDS) {
+            throw ApiException.createInvalid(
+                    "effect_ids has " + ids.size() + " ids; the limits are 1 and " + MAX_EFFECT_IDS);
+        }
+        List<String> unknownIds = ids.stream()
+                .map(String::valueOf)
+                .filter(id -> worklist.findCategory(Ids.parseEffectId(id)) == null)
+                .limit(MAX_NAMED_IDS)
+                .toList();
+        if (!unknownIds.isEmpty()) {
+            throw ApiException.createInvalid("effect_ids has ids that are not on the worklist, such as " + unknownIds);
+        }
+        return ids.stream().mapToLong(Ids::parseEffectId).sorted().distinct();
+    }
+
+    /**
+     * Selects the open effects of the request's categories. If none is open, all get the note as a further sign-off.
+     *
+     * @param sameSignOffs the earlier sign-offs with the request's actor and note
+     */
+    private static List<SignOff.CategorySize> selectCategories(
+            SignOffRequest request, WorklistView view, Stream<SignOff> sameSignOffs) {
+        List<Worklist.CategoryCounts> matches = view.createSummary().categories().stream()
+                .filter(counts -> request.matches(counts.toCategory()))
+                .toList();
+        if (matches.isEmpty() && !request.all) {
+            throw ApiException.createInvalid("no effect on the worklist has that service, type and status");
+        }
+        long total = matches.stream().mapToLong(Worklist.CategoryCounts::total).sum();
+        long open = matches.stream().mapToLong(Worklist.CategoryCounts::open).sum();
+        Set<SignOff.Category> repeated = sameSignOffs
+                .flatMap(signOff -> signOff.categories().stream())
+                .map(SignOff.CategorySize::category)
+                .collect(Collectors.toSet());
+        if (open == 0 && repeated.stream().anyMatch(request::matches)) {
+            return List.of();
+        }
+        if (Objects.requireNonNullElse(request.reviewedTotal, total) != total
+                || Objects.requireNonNullElse(request.reviewedOpen, open) != open) {
+            throw ApiException.createStaleReview(
+                    "nothing is signed off: the worklist has changed since it was reviewed, and now has " + total
+                            + " such effects, of which " + open + " are open");
+        }
+        return matches.stream()
+                .filter(counts -> open == 0 || counts.open() > 0)
+                .map(counts -> view.selectEffects(counts, open == 0))
+                .toList();
+    }
+
+    private static String describe(SignOff signOff) {
+        Stream<String> categories = signOff.categories().stream()
+                .map(signed -> "%d %s %s of %s"
+                        .formatted(
+                                signed.effectCount(),
+                                signed.category().status(),
+                                signed.category().type(),
+                                signed.category().service()));
+        return signOff.note() + ": "
+                + Stream.concat(categories, Arrays.stream(signOff.effectIds()).mapToObj(Ids::formatEffectId))
+                        .collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.untaint.server.admin.routing;
+
+import dev.untaint.core.coordinator.AdminToken;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates every call under {@code /v1/}, and lets only operators change anything. Every node knows the root
+ * token. The coordinator checks a named token at each call, after it has confirmed that it still leads, so a
+ * revocation holds on every node once it is acknowledged.
+ */
+public final class AccessControl {
+    static final String SCHEME = "Bearer ";
+    public static final String ROOT_NAME = "root";
+
+    public static final String ID_FILES_PATH = "/v1/id-files";
+    public static final String SELECTIONS_PATH = "/v1/selections";
+
+    /** Only nodes, which have the root token, make the calls under this path. */
+    public static final String INTERNAL_PATH = "/v1/internal/";
+
+    /** A POST to these changes nothing. */
+    private static final List<String> READ_ONLY_PATHS = List.of(ID_FILES_PATH, SELECTIONS_PATH);
+
+    /** RFC 9110, 11.4. */
+    private static final Pattern SCHEME_FORMAT = Pattern.compile("^(?i)bearer +");
+
+    private static final String IDENTITY_PATH = "/v1/identity";
+    private static final String IDENTITY_ATTRIBUTE = "identity";
+    private static final String TOKEN_ATTRIBUTE = "token";
+    private static final String OPERATOR = Json.formatConstant(AdminToken.Role.OPERATOR);
+
+    /** Covers two commits of the metadata group on slow disks. */
+    private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The owner of a call's token. */
+    public record Identity(String name, String role) {}
+
+    private final LocalReplicas local;
+    private final LeaderClient leaders;
+
+    public AccessControl(AdminServices services) {
+        local = services.local();
+        leaders = services.leaders();
+    }
+
+    public void register(RoutesConfig routes) {
+        routes.before("/v1/*", this::checkCall);
+        routes.get(IDENTITY_PATH, context -> Json.respond(context, getIdentity(context)));
+    }
+
+    public static Identity getIdentity(Context context) {
+        return Objects.requireNonNull(context.attribute(IDENTITY_ATTRIBUTE));
+    }
+
+    public static void requireOperator(Context context) {
+        Identity identity = getIdentity(context);
+        if (!identity.role.equals(OPERATOR)) {
+            throw new ApiException(
+                    HttpStatus.FORBIDDEN,
+                    "forbidden",
+                    "the call needs an operator's token, and " + identity.name + " is a " + identity.role);
+        }
+    }
+
+    /** Throws 401 if this node authenticated the call with a named token that is not among {@code tokens}. */
+    static void requireUnrevoked(Context context, List<AdminToken> tokens) {
+        String hash = context.attribute(TOKEN_ATTRIBUTE);
+        if (hash != null && findOwner(tokens, hash) == null) {
+            throw createUnauthorized(context);
+        }
+    }
+
+    private static ApiException createUnauthorized(Context context) {
+        context.header(Header.WWW_AUTHENTICATE, SCHEME.strip());
+        return new ApiException(
+                HttpStatus.UNAUTHORIZED,
+                "unauthorized",
+                "the call needs the header Authorization: Bearer TOKEN, with a valid token");
+    }
+
+    private static @Nullable Identity findOwner(List<AdminToken> tokens, String secretHash) {
+        return tokens.stream()
+                .filter(token -> token.secretHash().equals(secretHash))
+                .map(token -> new Identity(token.name(), Json.formatConstant(token.role())))
+                .findAny()
+                .orElse(null);
+    }
+
+    private void checkCall(Context context) throws IOException {
+        Identity identity = findIdentity(context, Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), ""));
+        if (identity == null) {
+            throw createUnauthorized(context);
+        }
+        context.attribute(IDENTITY_ATTRIBUTE, identity);
+        if ((Routing.isGroupCall(context) || context.path().startsWith(INTERNAL_PATH))
+                && !identity.name.equals(ROOT_NAME)) {
+            throw new ApiException(HttpStatus.FORBIDDEN, "forbidden", "the call needs the root token");
+        }
+        if (!context.method().equals(HandlerType.GET) && !READ_ONLY_PATHS.contains(context.path())) {
+            requireOperator(context);
+        }
+    }
+
+    private @Nullable Identity findIdentity(Context context, String header) throws IOException {
+        String authorization = SCHEME_FORMAT.matcher(header).replaceFirst(SCHEME);
+        if (MessageDigest.isEqual(
+                authorization.getBytes(StandardCharsets.UTF_8),
+                leaders.getRootAuthorization().getBytes(StandardCharsets.UTF_8))) {
+            return new Identity(ROOT_NAME, OPERATOR);
+        }
+        if (!authorization.startsWith(SCHEME) || !TokenSecrets.isWellFormed(authorization.substring(SCHEME.length()))) {
+            return null;
+        }
+        String hash = TokenSecrets.hashSecret(authorization.substring(SCHEME.length()));
+        context.attribute(TOKEN_ATTRIBUTE, hash);
+        try {
+            local.confirmLeadership(context);
+            return findOwner(local.listTokens(), hash);
+        } catch (ApiException error) {
+            if (LeaderClient.isForwarded(context)) {
+                throw error;
+            }
+            return askCoordinator(authorization);
+        }
+    }
+
+    private @Nullable Identity askCoordinator(String authorization) throws IOException {
+        try (InputStream body =
+                leaders.callAs(authorization, LeaderClient.COORDINATOR, "GET", IDENTITY_PATH, null, IDENTITY_TIMEOUT)) {
+            return Json.MAPPER.readValue(body, Identity.class);
+        } catch (ApiException error) {
+            if (error.getStatus() == HttpStatus.UNAUTHORIZED) {
+                return null;
+            }
+            throw error;
+        }
+    }
+}

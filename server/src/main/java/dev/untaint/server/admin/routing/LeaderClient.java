@@ -1,0 +1,164 @@
+package dev.untaint.server.admin.routing;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the admin API of a group's leader. A node that does not lead answers a forwarded call with 503, so the client
+ * tries the replicas in turn, starting with the one that answered last. Thread-safe.
+ */
+public final class LeaderClient implements AutoCloseable {
+    /** Names the metadata group wherever a log group's number is expected. */
+    public static final int COORDINATOR = -1;
+
+    /** For a call that a leader answers from memory. It is short, so that a paused node delays little. */
+    public static final Duration SHORT_TIMEOUT = Duration.ofMillis(800);
+
+    /** Until the first byte of a list, or for a call that waits for the log. */
+    public static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
+
+    private static final String FORWARDED_HEADER = "Untaint-Forwarded";
+
+    private final HttpClient http;
+    private final Supplier<ClusterFile> cluster;
+    private final String rootAuthorization;
+    private final Map<Integer, Integer> leaderReplicas = new ConcurrentHashMap<>();
+
+    LeaderClient(Supplier<ClusterFile> cluster, String nodeName) {
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(SHORT_TIMEOUT)
+                .executor(Executors.newVirtualThreadPerTaskExecutor());
+        AdminTls.createContext(cluster.get(), nodeName).ifPresent(builder::sslContext);
+        http = builder.build();
+        this.cluster = cluster;
+        rootAuthorization = AccessControl.SCHEME + cluster.get().readAdminToken();
+    }
+
+    String getRootAuthorization() {
+        return rootAuthorization;
+    }
+
+    public static boolean isForwarded(Context context) {
+        return context.header(FORWARDED_HEADER) != null;
+    }
+
+    /** Sends the call of {@code context} to the leader of {@code group}, and relays the response. */
+    public void forward(Context context, int group, Duration timeout) throws IOException {
+        String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
+        HttpResponse<InputStream> response = send(
+                Objects.requireNonNull(context.header(Header.AUTHORIZATION)),
+                group,
+                context.method().name(),
+                target,
+                context.bodyAsBytes(),
+                timeout);
+        try (InputStream body = response.body()) {
+            context.status(response.statusCode());
+            response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
+            body.transferTo(context.res().getOutputStream());
+        }
+    }
+
+    /** Returns the body of a successful GET with this node's own token, or throws the error. */
+    public InputStream get(int group, String target, Duration timeout) throws IOException {
+        return call(group, "GET", target, null, timeout);
+    }
+
+    /** As {@link #get}, for any method. {@code request} is sent as JSON. */
+    public InputStream call(int group, String method, String target, @Nullable Object request, Duration timeout)
+            throws IOException {
+        return callAs(rootAuthorization, group, method, target, request, timeout);
+    }
+
+    /** As {@link #call}, with the given value of the {@code Authorization} header. */
+    InputStream callAs(
+            String authorization, int group, String method, String target, @Nullable Object request, Duration timeout)
+            throws IOException {
+        byte[] encoded = request == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(request);
+        HttpResponse<InputStream> response = send(authorization, group, method, target, encoded, timeout);
+        if (response.statusCode() == HttpStatus.OK.getCode()) {
+            return response.body();
+        }
+        try (InputStream body = response.body()) {
+            var error = Json.MAPPER.readTree(body);
+            throw new ApiException(
+                    HttpStatus.forStatus(response.statusCode()),
+                    error.path("error").asString(),
+                    error.path("message").asString());
+        }
+    }
+
+    private HttpResponse<InputStream> send(
+            String authorization, int group, String method, String target, byte[] body, Duration timeout) {
+        List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
+        int first = leaderReplicas.getOrDefault(group, 0);
+        List<String> failures = new ArrayList<>();
+        for (int count = 0; count < replicas.size(); count++) {
+            LogNodeConfig node = replicas.get((first + count) % replicas.size());
+            HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
+                    .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+                    .header(Header.AUTHORIZATION, authorization)
+                    .header(FORWARDED_HEADER, "true")
+                    .timeout(timeout)
+                    .build();
+            try {
+                HttpResponse<InputStream> response = http.send(request, _ -> createBodySubscriber(node));
+                if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
+                    leaderReplicas.put(group, node.replica());
+                    return response;
+                }
+                try (InputStream error = response.body()) {
+                    failures.add(node.name() + ": "
+                            + Json.MAPPER
+                                    .readTree(error.readAllBytes())
+                                    .path("message")
+                                    .asString());
+                }
+            } catch (IOException error) {
+                failures.add(node.name() + ": " + error.getClass().getSimpleName());
+                leaderReplicas.replace(group, node.replica(), (node.replica() + 1) % replicas.size());
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                break;
+            }
+        }
+        String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
+        throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
+    }
+
+    private HttpResponse.BodySubscriber<InputStream> createBodySubscriber(LogNodeConfig node) {
+        ProbedBody.Probe probe = () -> http.send(
+                HttpRequest.newBuilder(node.adminUrl().resolve("/health/live"))
+                        .timeout(LONG_TIMEOUT)
+                        .build(),
+                HttpResponse.BodyHandlers.discarding());
+        return HttpResponse.BodySubscribers.mapping(
+                HttpResponse.BodySubscribers.ofInputStream(), body -> new ProbedBody(body, node.name(), probe));
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

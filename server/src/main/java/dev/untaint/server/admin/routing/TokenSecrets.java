@@ -1,0 +1,38 @@
+package dev.untaint.server.admin.routing;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/** The secrets of named tokens, of which the cluster stores only hashes. Thread-safe. */
+public final class TokenSecrets {
+    private static final String SECRET_PREFIX = "untaint_";
+    private static final int SECRET_BYTES = 32;
+    private static final Pattern SECRET = Pattern.compile(SECRET_PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private TokenSecrets() {}
+
+    public static String createSecret() {
+        byte[] bytes = new byte[SECRET_BYTES];
+        RANDOM.nextBytes(bytes);
+        return SECRET_PREFIX + HexFormat.of().formatHex(bytes);
+    }
+
+    static boolean isWellFormed(String secret) {
+        return SECRET.matcher(secret).matches();
+    }
+
+    /** A secret has 256 random bits, so a fast hash without salt cannot be reversed by search. */
+    public static String hashSecret(String secret) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException error) {
+            throw new IllegalStateException("every JDK has SHA-256", error);
+        }
+    }
+}

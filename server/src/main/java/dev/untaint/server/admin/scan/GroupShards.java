@@ -1,0 +1,76 @@
+package dev.untaint.server.admin.scan;
+
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.report.scan.ShardAccess;
+import dev.untaint.core.report.scan.ShardEvaluation;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.replica.ShardInspections;
+import dev.untaint.server.replica.ShardInspector;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The shards of this node's log group, for one part of a report. Thread-safe. */
+final class GroupShards implements ShardAccess {
+    /** A shard that keeps its lease is asked this often. Under load, some of many shards miss any one timeout. */
+    static final int MAX_FLUSH_ATTEMPTS = 15;
+
+    private final LocalReplicas local;
+    private final ShardInspections inspections;
+    private @Nullable ShardInspector sharedInspector;
+
+    GroupShards(AdminServices services) {
+        local = services.local();
+        inspections = services.replicas().getInspections();
+    }
+
+    @Override
+    public ShardEvaluation startEvaluation() {
+        return new ShardEvaluator(getSharedInspector());
+    }
+
+    @Override
+    public Set<Integer> flushQueryReads(Set<Integer> shardIds) {
+        return flushShards(inspections, shardIds, local::selectLiveShards);
+    }
+
+    @Override
+    public List<StreamState> listStreams() {
+        return local.readGroup(LogGroup::getStreams);
+    }
+
+    List<Integer> listLiveShards() {
+        return local.selectLiveShards(
+                listStreams().stream().map(StreamState::shardId).toList());
+    }
+
+    /**
+     * Has shards make their reads durable, and returns those that did not confirm it.
+     *
+     * @param selectLive returns those of the given shards that have a lease
+     */
+    static Set<Integer> flushShards(
+            ShardInspector shards, Set<Integer> shardIds, Function<Set<Integer>, List<Integer>> selectLive) {
+        Set<Integer> unresponsiveIds = new TreeSet<>(shardIds);
+        for (int attempt = 0; attempt < MAX_FLUSH_ATTEMPTS && !unresponsiveIds.isEmpty(); attempt++) {
+            List<Integer> liveIds = selectLive.apply(Set.copyOf(unresponsiveIds));
+            if (liveIds.isEmpty()) {
+                break;
+            }
+            shards.selectAnswering(liveIds, true, ShardInspections.FLUSH_TIMEOUT)
+                    .forEach(unresponsiveIds::remove);
+        }
+        return unresponsiveIds;
+    }
+
+    private synchronized ShardInspector getSharedInspector() {
+        if (sharedInspector == null) {
+            sharedInspector = new SharedInspector(inspections.restrictTo(Set.copyOf(listLiveShards())));
+        }
+        return sharedInspector;
+    }
+}
