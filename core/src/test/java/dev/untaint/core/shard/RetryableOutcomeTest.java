@@ -65,6 +65,10 @@ class RetryableOutcomeTest extends ShardFixture {
         service.define("relay", _ -> createCall("remote", "r", "increment"), RETHROW);
         shard.onDisconnect(REMOTE);
         var response = submit("k", "relay");
+        advance(4_900);
+        shard.onDisconnect(REMOTE);
+        assertThat(response.isDone()).isFalse();
+        advance(100);
         shard.onDisconnect(REMOTE);
         settle();
         assertThat(getOutcome(response)).isEqualTo(Outcome.UNAVAILABLE);

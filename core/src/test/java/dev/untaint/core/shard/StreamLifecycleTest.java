@@ -21,15 +21,18 @@ import org.junit.jupiter.api.Test;
 /** Leases, failovers, recovery and shutdown. */
 class StreamLifecycleTest extends ShardFixture {
     @Test
-    void queriesSurviveTwoSecondsWithoutLeaderAndCommandsAreDelayed() {
+    void twoSecondsWithoutLeaderOnlyDelayCalls() {
         group.stalled = true;
         var command = submit("k", "increment");
-        advance(2_000);
+        advance(700);
         assertThat(getOutcome(submit("other", "query"))).isEqualTo(Outcome.OK);
+        advance(1_300);
+        var queryWithoutLease = submit("other", "query");
 
         group.loseStalledAppends();
         group.electLeader(2);
         settle();
+        assertThat(getOutcome(queryWithoutLease)).isEqualTo(Outcome.OK);
         assertThat(getOutcome(command)).isEqualTo(Outcome.OK);
         assertThat(getSteps()).hasSize(1);
     }
