@@ -26,7 +26,7 @@ class MemoryBudgetTest {
     private static final int FIELDS_PER_KEY = 1_000;
 
     @Test
-    void reportsAndClosuresBeyondTheBudgetAreRefusedByName(@TempDir Path directory) throws Exception {
+    void closureBeyondTheBudgetSpillsAndSuchReportsAreRefusedByName(@TempDir Path directory) throws Exception {
         Path optionsFile = Files.writeString(directory.resolve("heap.options"), "-Xmx1g");
         ClusterSpec.Builder spec = ProcessCluster.createSpec().logJvmOptions(List.of("@" + optionsFile));
         try (ProcessCluster cluster = new ProcessCluster(directory.resolve("cluster"), spec)) {
@@ -45,7 +45,10 @@ class MemoryBudgetTest {
                     List.of("summary", "changes?limit=10", "exposed?limit=10", "exposed", "exposed?format=csv")) {
                 assertRefused(cluster.getNodes().getClusterFile(), path + "/" + call);
             }
-            assertThat(runRepair(cluster, "second").getReason()).contains("memory budget");
+            RepairStatus spilled = runRepair(cluster, "second");
+            assertThat(spilled.isDone()).as("%s", spilled.json()).isTrue();
+            assertThat(spilled.getChangedFields()).isEqualTo(KEY_COUNT * FIELDS_PER_KEY);
+            assertThat(cluster.readFields("s0", "second" + (KEY_COUNT - 1))).isEmpty();
 
             assertThat(cluster.admin.getList(path + "/changes")).hasSize(KEY_COUNT * FIELDS_PER_KEY);
             cluster.runCommand("third", "small", Op.set("rate", 99));

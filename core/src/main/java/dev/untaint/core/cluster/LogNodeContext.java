@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  *
  * @param retentionMillis how long history is kept
  * @param maxClosureSize larger closures are refused
- * @param tracerBudget a closure that needs more memory is refused
+ * @param tracerBudget a closure that needs more memory spills to disk
  */
 public record LogNodeContext(
         int nodeId,

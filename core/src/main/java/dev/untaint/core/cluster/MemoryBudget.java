@@ -1,15 +1,31 @@
 package dev.untaint.core.cluster;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The heap that all tracers of one log node share, so that concurrent plans cannot exhaust it. Thread-safe. */
 public final class MemoryBudget {
     /** A part of the refusal of a tracer that the budget could hold if it had no other reservation. */
     public static final String CONTENTION_TEXT = "other plans, containments and reports use ";
 
     private final long maxBytes;
+    private final @Nullable Supplier<SpillFile> spillFiles;
     private long reservedBytes;
 
+    /** Creates a budget without disk space, beyond which work is refused. */
     public MemoryBudget(long maxBytes) {
+        this(maxBytes, null);
+    }
+
+    /** {@code spillFiles} creates the files for what the heap cannot hold. It must not block. */
+    public MemoryBudget(long maxBytes, @Nullable Supplier<SpillFile> spillFiles) {
         this.maxBytes = maxBytes;
+        this.spillFiles = spillFiles;
+    }
+
+    /** Returns null if the budget has no disk space. */
+    public @Nullable SpillFile createSpillFile() {
+        return spillFiles == null ? null : spillFiles.get();
     }
 
     public long getMaxBytes() {
@@ -27,6 +43,10 @@ public final class MemoryBudget {
         private boolean closed;
 
         private Reservation() {}
+
+        public MemoryBudget getBudget() {
+            return MemoryBudget.this;
+        }
 
         public long getMaxBytes() {
             return maxBytes;

@@ -21,6 +21,8 @@ import java.util.function.Function;
  * long[]           count, differences       Nullable     a presence byte, then the value
  * </pre>
  *
+ * <p>Any other class supplies its own codec, in a public constant named {@code CODEC}.
+ *
  * <p>Reordering components or enum constants of a stored type changes its format. Types must not be recursive.
  */
 public final class Codecs {
@@ -110,7 +112,11 @@ public final class Codecs {
         } else if (type.isSealed()) {
             return new SealedCodec(type);
         }
-        throw new IllegalArgumentException("no codec for " + type);
+        try {
+            return (Codec<?>) type.getField("CODEC").get(null);
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalArgumentException("no codec for " + type, error);
+        }
     }
 
     private static Codec<Object> createEnumCodec(Object[] constants) {

@@ -166,6 +166,7 @@ final class CoordinatorLeader {
                         .reduce(policy.getPinnedMillis(timeMillis), Math::min)
                 - node.retentionMillis();
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
+        List<Long> tracedRepairIds = scheduler.listTracedIds();
         Stamp stamp = term.createStamp();
         // A group that is being added follows the members, and no run has a part for it.
         int receiverCount = Math.max(
@@ -180,7 +181,15 @@ final class CoordinatorLeader {
                 }
             }
             var directive = new ControlMessage.GroupDirective(
-                    stamp, decision, runs, expireBeforeMillis, obsoleteEpoch, layout, policyDirective, workShare);
+                    stamp,
+                    decision,
+                    runs,
+                    tracedRepairIds,
+                    expireBeforeMillis,
+                    obsoleteEpoch,
+                    layout,
+                    policyDirective,
+                    workShare);
             int leaderNodeId = groups.findLiveLeader(group);
             if (leaderNodeId >= 0) {
                 node.send(leaderNodeId, directive);

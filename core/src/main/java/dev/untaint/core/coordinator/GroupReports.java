@@ -74,6 +74,13 @@ final class GroupReports {
         return entry != null && node.getMonotonicMillis() - entry.receivedMillis < SILENCE_MILLIS ? entry.nodeId : -1;
     }
 
+    long getMaxReportAgeMillis() {
+        long nowMillis = node.getMonotonicMillis();
+        return getMemberEntries().stream()
+                .mapToLong(entry -> nowMillis - entry.receivedMillis)
+                .reduce(0, Math::max);
+    }
+
     List<String> describeSilentGroups() {
         return describeGroups(group -> findLiveLeader(group) < 0);
     }

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 /**
  * When one open repair last made progress, as one replica of the metadata group has seen it. It is not durable.
  *
- * <p>A change of leader discards a run's work, and the next run repeats it. So once a leader has changed repeatedly,
+ * <p>A new leader repeats the work of its predecessor's tracer. So once a leader has changed repeatedly,
  * only durable results count as progress, until all leaders have lasted for {@link RepairStatus#BLOCKED_MILLIS}.
  */
 final class RepairProgress {

@@ -37,6 +37,9 @@ final class RepairScheduler {
     private List<Long> selectedIds = List.of();
     private boolean proposing;
 
+    /** The plans that the groups have traced for an earlier coordinator are selected. */
+    private boolean hasInheritedPlans;
+
     RepairScheduler(CoordinatorTerm term, ContainmentRuns containmentRuns) {
         this.containmentRuns = containmentRuns;
         this.term = term;
@@ -73,6 +76,17 @@ final class RepairScheduler {
         return selectedIds.contains(repairId);
     }
 
+    /** Returns the repairs for which the groups keep their tracers, even without a run. */
+    List<Long> listTracedIds() {
+        if (state.getLayout().getState().isHandingOver()) {
+            return List.of();
+        }
+        return state.getRepairs().stream()
+                .filter(repair -> repair.isUncommitted() && (!hasInheritedPlans || needsRun(repair.id())))
+                .map(Repair::id)
+                .toList();
+    }
+
     void reconcile() {
         if (proposing) {
             return;
@@ -102,7 +116,21 @@ final class RepairScheduler {
         }
     }
 
+    private void inheritPlans() {
+        hasInheritedPlans = true;
+        List<Long> tracedIds = groups.streamReports()
+                .flatMap(report -> report.runs().stream())
+                .map(ControlMessage.RunReport::repairId)
+                .toList();
+        state.getRepairs().stream()
+                .filter(repair -> repair.state() instanceof Repair.Unapplied && tracedIds.contains(repair.id()))
+                .forEach(repair -> keepPlanTraced(repair.id()));
+    }
+
     private void selectRuns(@Nullable Repair current) {
+        if (!hasInheritedPlans && groups.allMatch(_ -> true)) {
+            inheritPlans();
+        }
         if (containmentRuns.hasProblem()) {
             long nowMillis = term.node.getMonotonicMillis();
             planAccessMillis.values().removeIf(accessMillis -> nowMillis - accessMillis > CONTENDED_PLAN_MILLIS);

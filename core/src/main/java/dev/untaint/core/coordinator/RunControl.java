@@ -6,7 +6,6 @@ import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunReport;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -44,6 +43,12 @@ final class RunControl {
     /** Longer than a group takes to close an unresponsive shard and to await its lease, so a repair cannot starve. */
     private static final long MAX_ATTEMPT_TIMEOUT_MILLIS = 16_000;
 
+    /**
+     * A node that sends nothing for this long has probably failed. Its lease or its election is then awaited outside the
+     * fence. Each such abort raises the timeout by a quarter, so that slow nodes cannot starve the repair.
+     */
+    private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 200;
+
     private final Stamp id;
     private final ControlMessage.RunSetup setup;
     private final GroupReports groups;
@@ -55,6 +60,7 @@ final class RunControl {
     private long previousRoundMillis = Long.MAX_VALUE;
     private long convergenceMillis;
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
+    private long responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
     private @Nullable TraceCounts completeCounts;
     private boolean countedAfterApply;
     private List<String> lastAbortCauses = List.of();
@@ -115,7 +121,9 @@ final class RunControl {
     /** Takes the next step that the reports allow. Only an {@code applying} run goes beyond tracing. */
     void advance(boolean applying, long nowMillis, Supplier<Stamp> createStamp) {
         long elapsedMillis = nowMillis - roundStartMillis;
-        if (attempt != null && elapsedMillis > attemptTimeoutMillis) {
+        if (attempt != null
+                && (elapsedMillis > attemptTimeoutMillis
+                        || Math.min(elapsedMillis, getUnresponsiveMillis()) > responseTimeoutMillis)) {
             lastAbortCauses = describeWaits();
             LOG.warn(
                     "Repair {}: {} aborted after {} ms, waiting for {}",
@@ -123,7 +131,11 @@ final class RunControl {
                     phase,
                     elapsedMillis,
                     lastAbortCauses);
-            attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
+            if (elapsedMillis > attemptTimeoutMillis) {
+                attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
+            } else {
+                responseTimeoutMillis += responseTimeoutMillis / 4;
+            }
             startRound(RunPhase.STAGE, null, nowMillis);
             return;
         }
@@ -155,6 +167,12 @@ final class RunControl {
         }
     }
 
+    private long getUnresponsiveMillis() {
+        return streamReports()
+                .mapToLong(RunReport::unresponsiveMillis)
+                .reduce(groups.getMaxReportAgeMillis(), Math::max);
+    }
+
     private void startRound(RunPhase nextPhase, @Nullable Stamp nextAttempt, long nowMillis) {
         phase = nextPhase;
         attempt = nextAttempt;
@@ -164,15 +182,15 @@ final class RunControl {
 
     /**
      * Each report is a consistent state of its group, and its counts only grow. So if all agree on how many batches
-     * each group has found, none is in transit or untraced.
+     * each tracer has found, none is in transit or untraced.
      */
     private boolean isRoundComplete() {
         List<RunReport> reports = streamReports().toList();
         return reports.size() == setup.leaders().size()
                 && reports.stream()
                         .allMatch(report -> report.settledRound() == round
-                                && Arrays.equals(
-                                        report.batchCounts(), reports.getFirst().batchCounts()));
+                                && report.batchCounts()
+                                        .equals(reports.getFirst().batchCounts()));
     }
 
     ControlMessage.RunDirective createDirective(int group) {

@@ -14,7 +14,6 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -221,17 +220,11 @@ final class GroupLeader {
                     term.loop.requestRun();
                 }
             }
-            case ControlMessage.Members members -> {
-                TraceRun run = participant.findRun(members.runId());
+            case ControlMessage.ExchangeMessage exchanged -> {
+                TraceRun run = participant.findRun(exchanged.runId());
                 if (run != null) {
-                    run.onMembers(NodeIds.getGroup(senderNodeId), members);
+                    run.onExchangeMessage(NodeIds.getGroup(senderNodeId), exchanged);
                     term.loop.requestRun();
-                }
-            }
-            case ControlMessage.MembersAck ack -> {
-                TraceRun run = participant.findRun(ack.runId());
-                if (run != null) {
-                    run.onAck(NodeIds.getGroup(senderNodeId), ack);
                 }
             }
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
@@ -284,10 +277,7 @@ final class GroupLeader {
         decisiveState.add(report.policy().activeRepairIds());
         for (ControlMessage.RunReport run : report.runs()) {
             if (run.settledRound() > 0) {
-                decisiveState.add(List.of(
-                        run.id(),
-                        run.settledRound(),
-                        Arrays.stream(run.batchCounts()).sum()));
+                decisiveState.add(List.of(run.id(), run.settledRound(), run.batchCounts()));
             }
         }
         long intervalMillis = participant.getWorkShare().isIdle() ? REPORT_MILLIS : LOAD_REPORT_MILLIS;

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -288,6 +289,14 @@ final class GroupState {
                 .anyMatch(shardId -> getStream(shardId).summary().finishedEpoch()
                         < last.closure().epoch());
         return unfinished ? last : null;
+    }
+
+    /** Returns the members of the retained closures in epoch order, and then those of the saved run. */
+    List<MemberBatch> listSavedBatches() {
+        return Stream.concat(
+                        getSavedClosures().stream().flatMap(closure -> closure.batches().stream()),
+                        savedMembers.stream())
+                .toList();
     }
 
     Stamp getSavedRunId() {

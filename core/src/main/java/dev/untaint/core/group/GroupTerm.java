@@ -78,4 +78,17 @@ final class GroupTerm {
                             }
                         });
     }
+
+    /** Runs {@code task} on another thread, even if the term ends. */
+    void runInBackground(Runnable task) {
+        submitRead(
+                () -> {
+                    task.run();
+                    return task;
+                },
+                _ -> {},
+                error -> {
+                    throw error;
+                });
+    }
 }

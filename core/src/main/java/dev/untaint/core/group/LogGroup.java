@@ -39,6 +39,7 @@ public final class LogGroup implements ReplicatedStateMachine {
     private final LogNodeContext node;
     private final ReplicatedLog log;
     private final GroupState state;
+    private final ClosureSpiller closureSpiller;
     private final long createdMillis;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
@@ -82,6 +83,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         this.log = log;
         this.createdMillis = node.getMonotonicMillis();
         this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
+        this.closureSpiller = new ClosureSpiller(node, state);
     }
 
     @Override
@@ -89,6 +91,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         for (byte[] encoded : commands) {
             GroupCommand command = GroupCommand.CODEC.decode(encoded);
             state.apply(command);
+            closureSpiller.onApplied(command);
             if (command instanceof GroupCommand.AppendRecords append && append.timeMillis() > lastAppendMillis) {
                 lastAppendMillis = append.timeMillis();
             }

@@ -41,9 +41,9 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
         LongArrayList ids = new LongArrayList();
         for (MemberBatch batch : closure.batches()) {
             for (int index = batch.size() - 1;
-                    index >= 0 && Ids.getTimeMillis(batch.ids()[index]) >= fromMillis;
+                    index >= 0 && Ids.getTimeMillis(batch.getId(index)) >= fromMillis;
                     index--) {
-                ids.add(batch.ids()[index]);
+                ids.add(batch.getId(index));
             }
         }
         long[] sortedIds = ids.toLongArray();

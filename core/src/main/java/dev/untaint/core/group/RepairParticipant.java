@@ -31,6 +31,7 @@ final class RepairParticipant {
             Stamp.ZERO,
             null,
             List.of(),
+            List.of(),
             0,
             0,
             LayoutState.INITIAL,
@@ -84,7 +85,13 @@ final class RepairParticipant {
             return false;
         }
         directive = next;
-        runs.keySet().retainAll(next.runs().stream().map(RunDirective::id).toList());
+        List<Stamp> runIds = next.runs().stream().map(RunDirective::id).toList();
+        runs.values()
+                .removeIf(run -> !runIds.contains(run.getDirective().id())
+                        && !next.tracedRepairIds().contains(run.getRepairId()));
+        runs.values().stream()
+                .filter(run -> !runIds.contains(run.getDirective().id()))
+                .forEach(TraceRun::awaitNextRun);
         for (RunDirective runDirective : next.runs()) {
             TraceRun run = runs.get(runDirective.id());
             ControlMessage.RunSetup setup = runDirective.setup();
@@ -93,13 +100,44 @@ final class RepairParticipant {
             } else if (setup != null
                     && setup.leaders().get(term.node.getGroup()).term() == term.number
                     && setup.epoch() == term.state.getEpoch() + 1) {
-                // A containment traces whatever history is left, and then keeps it from expiring.
-                long coveredFromMillis =
-                        setup.scope() != null ? 0 : expiry.getCoveredFromMillis(setup.retainedFromMillis());
-                runs.put(runDirective.id(), new TraceRun(term, runDirective, setup, coveredFromMillis));
+                runs.put(runDirective.id(), startRun(runDirective, setup));
             }
         }
+        if (next.runs().stream().anyMatch(run -> run.phase() != ControlMessage.RunPhase.TRACE)) {
+            // Only one run can have the feeds and the saved members.
+            runs.values()
+                    .removeIf(run -> run.isStaging()
+                            && !runIds.contains(run.getDirective().id()));
+        }
         return true;
+    }
+
+    /** Continues or replaces the previous run of the same repair. */
+    private TraceRun startRun(RunDirective runDirective, ControlMessage.RunSetup setup) {
+        long layoutSequence = directive.layout().sequence();
+        TraceRun previous = runs.values().stream()
+                .filter(run -> setup.scope() == null && run.getRepairId() == setup.repairId())
+                .findFirst()
+                .orElse(null);
+        if (previous != null) {
+            runs.remove(previous.getDirective().id());
+            if (previous.canContinue(runDirective, setup, layoutSequence)) {
+                previous.continueIn(runDirective, setup);
+                return previous;
+            }
+        }
+        // A containment traces whatever history is left, and then keeps it from expiring.
+        long coveredFromMillis = setup.scope() != null ? 0 : expiry.getCoveredFromMillis(setup.retainedFromMillis());
+        return new TraceRun(term, runDirective, setup, coveredFromMillis, layoutSequence);
+    }
+
+    private @Nullable TraceRun findByFirstRunId(Stamp firstRunId) {
+        for (TraceRun run : runs.values()) {
+            if (run.getFirstRunId().equals(firstRunId)) {
+                return run;
+            }
+        }
+        return null;
     }
 
     void reconcile() {
@@ -168,7 +206,7 @@ final class RepairParticipant {
                     Objects.requireNonNull(staging.getDirective().attempt()));
             preparing = prepare.repair();
             propose(prepare);
-        } else if (!savedRunId.equals(Stamp.ZERO) && !runs.containsKey(savedRunId)) {
+        } else if (!savedRunId.equals(Stamp.ZERO) && findByFirstRunId(savedRunId) == null) {
             propose(new GroupCommand.DiscardMembers(savedRunId));
         }
     }
@@ -186,13 +224,11 @@ final class RepairParticipant {
     }
 
     private void selectFeedDriver(@Nullable PreparedRepair fixed, @Nullable TraceRun staging) {
-        Stamp runId = fixed != null
-                ? fixed.runId()
-                : staging != null ? staging.getDirective().id() : Stamp.ZERO;
+        Stamp runId = fixed != null ? fixed.runId() : staging != null ? staging.getFirstRunId() : Stamp.ZERO;
         if (!runId.equals(feedRunId)) {
             feedRunId = runId;
             // A run that is still alive has its members; the closure of a Prepare that is not yet applied has none.
-            TraceRun run = runs.get(runId);
+            TraceRun run = findByFirstRunId(runId);
             feedDriver = run != null
                     ? run.getDriver()
                     : fixed != null ? TracerDriver.createFrozen(term, fixed.closure()) : null;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's side of one shard's part in repairs: its directives, its status and its feed. It lasts for one term. */
 final class ShardSession {
+    private static final long FENCE_RESEND_MILLIS = 40;
     private static final long ACTIVE_RESEND_MILLIS = 100;
     private static final long IDLE_RESEND_MILLIS = 2_000;
 
@@ -142,6 +143,7 @@ final class ShardSession {
                 || directive.policy().version() != term.state.getPolicy().version()
                 || directive.workShare().isIdle() != workShare.isIdle()
                 || !layout.equals(directive.layout())
+                || (fence != null && !isFenced(fence) && now - directiveMillis >= FENCE_RESEND_MILLIS)
                 || !Objects.equals(feedState, directive.feed())
                 || now - directiveMillis
                         >= (repairActive || lagging || !workShare.isIdle()
@@ -211,6 +213,16 @@ final class ShardSession {
                         && feed.isDelivered()
                         && (getProblem().isEmpty() || !getRefusal().isEmpty())
                         && stream.getHeardMillis() >= aliveSinceMillis);
+    }
+
+    /** Returns the time, from {@code fromMillis} at the earliest, for which the shard has sent no status or append. */
+    long getUnresponsiveMillis(long fromMillis) {
+        return term.node.getMonotonicMillis() - Math.max(fromMillis, Math.max(statusMillis, stream.getHeardMillis()));
+    }
+
+    /** Returns whether a fence might have to wait for the lease of an owner that has not responded since. */
+    boolean mayHaveFailedBefore(long timeMillis) {
+        return statusMillis < timeMillis && !stream.isOffline();
     }
 
     /** Returns why the shard could never apply its whole feed, or an empty string. */

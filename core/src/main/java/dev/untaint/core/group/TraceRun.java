@@ -2,6 +2,8 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.RunDirective;
 import dev.untaint.core.message.ControlMessage.RunPhase;
@@ -10,16 +12,22 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.trace.closure.TraceJob;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * This group's part of one run, round by round. It lasts until the coordinator drops the run or the term ends.
+ * This group's part of the runs of one repair or containment, round by round. When another leader or the coordinator
+ * changes, a repair's next run continues it, with its tracer, feeds and saved members. It ends with the term.
  *
  * <pre>
  * TRACE -> STAGE -> FENCE -> PREPARE
@@ -30,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The first round does that at intervals, or each link of a chain would cost a log entry, a chunk and two reports.
  */
 final class TraceRun {
+    private static final Logger LOG = LoggerFactory.getLogger(TraceRun.class);
     private static final int MAX_SAVES_IN_FLIGHT = 4;
 
     /** Before a fence, a shard must have been heard this recently, or the fence would wait for a dead process. */
@@ -38,6 +47,8 @@ final class TraceRun {
     private static final long FIRST_ROUND_FLUSH_MILLIS = 10;
 
     private final GroupTerm term;
+    private final Stamp firstRunId;
+    private final long layoutSequence;
     private final RunSetup setup;
     private final TracerDriver driver;
     private final MemberExchange exchange;
@@ -46,17 +57,23 @@ final class TraceRun {
     private long oldestMemberMillis = Long.MAX_VALUE;
     private long startedRound;
     private long roundStartMillis;
+    private long attemptStartMillis;
+    private long abortMillis = Long.MIN_VALUE;
     private int stagingRoundCount;
     private int flushedBatchCount;
     private boolean flushTimerPending;
     private int savedBatchCount;
     private int savesInFlight;
 
-    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup, long coveredFromMillis) {
+    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup, long coveredFromMillis, long layoutSequence) {
         this.term = term;
         this.setup = setup;
         this.directive = directive;
-        exchange = new MemberExchange(term, directive.id(), setup.leaders());
+        this.layoutSequence = layoutSequence;
+        firstRunId = directive.id();
+        exchange =
+                new MemberExchange(term.node, firstRunId, batch -> getDriver().addMembers(batch));
+        exchange.startRun(firstRunId, setup.leaders());
         var job = new TraceJob(
                 setup.selector(),
                 setup.epoch(),
@@ -69,7 +86,7 @@ final class TraceRun {
         driver = new TracerDriver(term, job, output -> {
             members.addAll(output.added());
             for (MemberBatch batch : output.added()) {
-                oldestMemberMillis = Math.min(oldestMemberMillis, Ids.getTimeMillis(batch.ids()[0]));
+                oldestMemberMillis = Math.min(oldestMemberMillis, Ids.getTimeMillis(batch.getId(0)));
             }
             exchange.addFound(output.found());
         });
@@ -79,8 +96,66 @@ final class TraceRun {
         return directive;
     }
 
-    void setDirective(RunDirective directive) {
-        this.directive = directive;
+    /** Identifies the saved members and the feeds, also in later runs. */
+    Stamp getFirstRunId() {
+        return firstRunId;
+    }
+
+    void setDirective(RunDirective next) {
+        if (next.round() != directive.round() || next.phase() != directive.phase()) {
+            logRound();
+        }
+        if (next.attempt() != null && !next.attempt().equals(directive.attempt())) {
+            attemptStartMillis = term.node.getMonotonicMillis();
+        } else if (next.attempt() == null && directive.attempt() != null) {
+            abortMillis = term.node.getMonotonicMillis();
+        }
+        directive = next;
+    }
+
+    /** The coordinator has dropped the run, which aborts its attempt. Tracing goes on until the next run. */
+    void awaitNextRun() {
+        if (directive.attempt() != null) {
+            setDirective(new RunDirective(directive.id(), null, directive.round(), RunPhase.STAGE, null));
+        }
+    }
+
+    boolean canContinue(RunDirective next, RunSetup nextSetup, long nextLayoutSequence) {
+        Codec<Selector> codec = Codecs.get(Selector.class);
+        return nextSetup.repairId() == setup.repairId()
+                && nextSetup.epoch() == setup.epoch()
+                && Arrays.equals(codec.encode(nextSetup.selector()), codec.encode(setup.selector()))
+                && nextLayoutSequence == layoutSequence
+                && driver.getRefusal().isEmpty()
+                && (!isStaging() || next.phase() != RunPhase.TRACE);
+    }
+
+    void continueIn(RunDirective next, RunSetup nextSetup) {
+        LOG.info(
+                "Repair {}: log group {} continues with {} members",
+                setup.repairId(),
+                term.node.getGroup(),
+                driver.getOutput().counts().taintedRequests());
+        setDirective(next);
+        startedRound = 0;
+        exchange.startRun(next.id(), nextSetup.leaders());
+    }
+
+    private void logRound() {
+        TracerTimes times = driver.drainTimes();
+        if (setup.scope() == null && directive.phase() != RunPhase.PREPARE && (isStaging() || directive.round() == 1)) {
+            // The text is built off the owner thread, since commands may be held now.
+            RunDirective ended = directive;
+            TraceCounts counts = driver.getOutput().counts();
+            term.runInBackground(() -> LOG.info(
+                    "Repair {}: round {} ({}) in log group {}, in ms: {}; {}",
+                    setup.repairId(),
+                    ended.round(),
+                    ended.phase(),
+                    term.node.getGroup(),
+                    times,
+                    counts));
+        }
     }
 
     long getRepairId() {
@@ -114,14 +189,8 @@ final class TraceRun {
                 : share.multiply(Math.pow(2, Math.max(0, stagingRoundCount - 1)));
     }
 
-    void onMembers(int group, ControlMessage.Members message) {
-        if (exchange.accept(group, message)) {
-            driver.addMembers(message.batch());
-        }
-    }
-
-    void onAck(int group, ControlMessage.MembersAck ack) {
-        exchange.onAck(group, ack);
+    void onExchangeMessage(int group, ControlMessage.ExchangeMessage message) {
+        exchange.onMessage(group, message);
     }
 
     /** Starts the current round if it can, and sends and saves what the tracer has found. */
@@ -137,7 +206,7 @@ final class TraceRun {
             // The tracer catches up while the shards reach the fence, which leaves less for the round itself.
             driver.setEndOffset(term.state.getHistory().getEndOffset());
         }
-        exchange.sendBatches();
+        exchange.sendMessages();
         flushIfDue();
         driver.setFeedsPaused(!isFlushed());
         while (isStaging() && savedBatchCount < flushedBatchCount && savesInFlight < MAX_SAVES_IN_FLIGHT) {
@@ -172,8 +241,7 @@ final class TraceRun {
                 && size + members.get(savedBatchCount).size() <= MemberBatch.MAX_SIZE);
         savesInFlight++;
         term.propose(
-                new GroupCommand.SaveMembers(
-                        directive.id(), MemberBatch.merge(members.subList(first, savedBatchCount))),
+                new GroupCommand.SaveMembers(firstRunId, MemberBatch.merge(members.subList(first, savedBatchCount))),
                 () -> {
                     savesInFlight--;
                     term.loop.requestRun();
@@ -200,7 +268,7 @@ final class TraceRun {
             throw new IllegalStateException("run " + directive.id() + " has not settled round " + directive.round());
         }
         return new GroupCommand.Prepare(new PreparedRepair(
-                directive.id(),
+                firstRunId,
                 attempt,
                 createClosure(List.of()),
                 driver.getOutput().shardsWithWork()));
@@ -212,6 +280,7 @@ final class TraceRun {
         List<String> waitingFor = new ArrayList<>();
         long progress = driver.getCallCount() + savedBatchCount;
         String provisionalRefusal = driver.getOutput().provisionalRefusal();
+        long unresponsiveMillis = 0;
         boolean awaitsStaging = isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE;
         if (awaitsStaging) {
             Set<Integer> evaluatingShards = Set.copyOf(driver.getOutput().evaluatingShards());
@@ -219,9 +288,14 @@ final class TraceRun {
             for (ShardSession session : sessions) {
                 progress += session.getProgress();
                 provisionalRefusal = provisionalRefusal.isEmpty() ? session.getRefusal() : provisionalRefusal;
-                if ((attempt != null && !started)
-                        ? !session.isFenced(attempt)
-                        : !session.isStaged(aliveSinceMillis, evaluatingShards.contains(session.getId()))) {
+                if (attempt != null && !started) {
+                    if (!session.isFenced(attempt)) {
+                        waitingFor.add(session.describe());
+                        unresponsiveMillis =
+                                Math.max(unresponsiveMillis, session.getUnresponsiveMillis(attemptStartMillis));
+                    }
+                } else if (!session.isStaged(aliveSinceMillis, evaluatingShards.contains(session.getId()))
+                        || (attempt == null && session.mayHaveFailedBefore(abortMillis))) {
                     waitingFor.add(session.describe());
                 }
             }
@@ -233,10 +307,12 @@ final class TraceRun {
                 && (!awaitsStaging || savedBatchCount == members.size());
         return new ControlMessage.RunReport(
                 directive.id(),
+                setup.repairId(),
                 settled ? startedRound : 0,
-                exchange.getBatchCounts(),
+                exchange.listBatchCounts(),
                 driver.getOutput().counts(),
                 settled ? provisionalRefusal : driver.getRefusal(),
+                unresponsiveMillis,
                 new ControlMessage.Activity(progress, waitingFor));
     }
 }

@@ -29,7 +29,7 @@ final class TracerDriver {
     private final MemoryBudget.Reservation memory;
     private final int epoch;
     private final Consumer<TraceOutput> onOutput;
-    /** Null after a refusal, which frees its memory. */
+    /** Null once released, as after a refusal. */
     private @Nullable Tracer tracer;
 
     private List<MemberBatch> pendingMembers = new ArrayList<>();
@@ -40,6 +40,9 @@ final class TracerDriver {
     private long callCount;
     private long callStartMillis;
     private long callEndMillis;
+    private TracerTimes times = new TracerTimes();
+    private long timedUntilMillis;
+    private boolean wasPaused;
     private boolean pauseTimerPending;
     private boolean running;
     private boolean feedsPaused;
@@ -56,6 +59,8 @@ final class TracerDriver {
                 term.state.getLayout().getTopology(),
                 term.node.environment().background(),
                 memory);
+        tracer.setClock(term.node::getMonotonicMillis);
+        timedUntilMillis = term.node.getMonotonicMillis();
     }
 
     /** Creates a tracer that computes the compensations of {@code closure} again. */
@@ -76,6 +81,28 @@ final class TracerDriver {
     /** Returns the memory to the budget. The caller drops this driver. */
     void releaseMemory() {
         memory.close();
+        if (tracer != null) {
+            term.runInBackground(tracer::close);
+            tracer = null;
+        }
+    }
+
+    /** Returns the times since the last call of this method. A running call counts towards the next result. */
+    TracerTimes drainTimes() {
+        if (!running) {
+            recordWait();
+        }
+        TracerTimes drained = times;
+        times = new TracerTimes();
+        return drained;
+    }
+
+    private void recordWait() {
+        long waitMillis = term.node.getMonotonicMillis() - timedUntilMillis;
+        timedUntilMillis += waitMillis;
+        times.pausedMillis += wasPaused ? waitMillis : 0;
+        times.idleMillis += wasPaused ? 0 : waitMillis;
+        wasPaused = false;
     }
 
     int getEpoch() {
@@ -157,6 +184,7 @@ final class TracerDriver {
         TraceInput input = new TraceInput(endOffset, repairEndOffset, pendingMembers, restarted, ready);
         pendingMembers = new ArrayList<>();
         running = true;
+        recordWait();
         callStartMillis = term.node.getMonotonicMillis();
         term.submitRead(() -> activeTracer.advance(input), result -> onResult(input, result, feeds), error -> {
             failure = "the tracer of log group " + term.node.getGroup() + " failed: " + error;
@@ -171,6 +199,7 @@ final class TracerDriver {
         if (pauseMillis == 0 || remainingMillis <= 0) {
             return false;
         }
+        wasPaused |= !isIdle();
         if (!pauseTimerPending) {
             pauseTimerPending = true;
             term.node.environment().clock().schedule(remainingMillis, () -> {
@@ -187,7 +216,15 @@ final class TracerDriver {
         callCount++;
         tracedOffset = input.endOffset();
         output = result;
-        tracer = result.refusal().isEmpty() ? tracer : null;
+        timedUntilMillis = callEndMillis;
+        times.callCount++;
+        times.callMillis += callEndMillis - callStartMillis;
+        if (tracer != null) {
+            times.phases.addAll(tracer.drainPhaseTimes());
+        }
+        if (!result.refusal().isEmpty()) {
+            releaseMemory();
+        }
         result.chunks()
                 .forEach(chunk ->
                         Objects.requireNonNull(feeds.get(chunk.shardId())).addChunk(chunk.items()));

@@ -27,6 +27,8 @@ public sealed interface ControlMessage extends Message {
      * {@code stamp}, and is named neither by a run nor by {@code commit}, is aborted.
      *
      * @param commit the last committed repair
+     * @param tracedRepairIds the repairs that have a run or are about to get one. A group keeps what it has traced for
+     *     them, for their next runs.
      * @param expireBeforeMillis no repair needs history before this time
      * @param obsoleteEpoch no command that is older than this epoch can still arrive anywhere
      */
@@ -35,6 +37,7 @@ public sealed interface ControlMessage extends Message {
             Stamp stamp,
             @Nullable Decision commit,
             List<RunDirective> runs,
+            List<Long> tracedRepairIds,
             long expireBeforeMillis,
             int obsoleteEpoch,
             LayoutState layout,
@@ -60,7 +63,8 @@ public sealed interface ControlMessage extends Message {
             @Nullable Stamp attempt) {}
 
     /**
-     * A run belongs to one leader of each group, and ends when any of them changes.
+     * A run belongs to one leader of each group, and ends when any of them changes. The next run of the
+     * repair continues with the tracers that are left.
      *
      * @param epoch the epoch that the repair will have
      * @param retainedFromMillis history from this time on does not expire during the repair
@@ -105,11 +109,19 @@ public sealed interface ControlMessage extends Message {
      * A round is complete when every group has settled it, and all report the same {@code batchCounts}.
      *
      * @param settledRound the round for which the group has nothing left to do, or 0
-     * @param batchCounts for each group, how many of its member batches this group has traced or, for itself, found
+     * @param batchCounts the member batches that this group has found or traced, by source, without zeros
      * @param refusal why the repair is impossible; else empty
+     * @param unresponsiveMillis the longest time for which a shard that has yet to reach the fence has sent nothing
      */
     record RunReport(
-            Stamp id, long settledRound, long[] batchCounts, TraceCounts counts, String refusal, Activity activity) {}
+            Stamp id,
+            long repairId,
+            long settledRound,
+            List<BatchCount> batchCounts,
+            TraceCounts counts,
+            String refusal,
+            long unresponsiveMillis,
+            Activity activity) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.
@@ -122,12 +134,41 @@ public sealed interface ControlMessage extends Message {
     /** {@code progress} changes whenever work gets done. {@code waitingFor} names what the rest depends on. */
     record Activity(long progress, List<String> waitingFor) {}
 
-    /** Batch {@code index}, from 0, of the members that the sender's group found. */
-    @Tag(35)
-    record Members(Stamp runId, long index, MemberBatch batch) implements ControlMessage {}
+    /** One tracer, as the origin of a sequence of member batches. */
+    record MemberSource(int group, Stamp firstRunId) {}
 
+    record BatchCount(MemberSource source, int count) {}
+
+    /**
+     * Batch {@code index}, from 0, of the members that {@code source} found.
+     *
+     * @param dependencies present in the last batch of one call of the tracer: the batches that may have its causes
+     */
+    @Tag(35)
+    record Members(
+            Stamp runId,
+            MemberSource source,
+            int index,
+            @Nullable List<BatchCount> dependencies,
+            MemberBatch batch) implements ExchangeMessage {}
+
+    /** The sender has the first {@code batchCount} batches of the receiver's own source. */
     @Tag(36)
-    record MembersAck(Stamp runId, long batchCount) implements ControlMessage {}
+    record MembersAck(Stamp runId, int batchCount) implements ExchangeMessage {}
+
+    /** Opens a run between two leaders: names the sender's own source, and the batches that it has. */
+    @Tag(37)
+    record MemberInventory(Stamp runId, MemberSource source, List<BatchCount> batchCounts, boolean needsReply)
+            implements ExchangeMessage {}
+
+    /** Requests a range of the batches of a source that has ended. */
+    @Tag(38)
+    record MembersRequest(Stamp runId, MemberSource source, int fromIndex, int toIndex) implements ExchangeMessage {}
+
+    /** A message between the leaders of one run. */
+    sealed interface ExchangeMessage extends ControlMessage {
+        Stamp runId();
+    }
 
     /** A group's part in the transfer of the {@link LayoutState} with {@code sequence}. */
     record LayoutReport(long sequence, TransferProgress progress, long copiedBytes) {}

@@ -21,7 +21,7 @@ public record Closure(
     public long findFirstMemberMillis() {
         return Ids.getTimeMillis(batches.stream()
                 .filter(batch -> batch.size() > 0)
-                .mapToLong(batch -> batch.ids()[0])
+                .mapToLong(batch -> batch.getId(0))
                 .min()
                 .orElse(Long.MAX_VALUE));
     }

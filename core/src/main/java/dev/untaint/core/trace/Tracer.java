@@ -2,16 +2,19 @@ package dev.untaint.core.trace;
 
 import dev.untaint.core.cluster.Background;
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.SpillException;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.trace.closure.Members;
+import dev.untaint.core.trace.closure.PhaseTimes;
 import dev.untaint.core.trace.closure.Refusals;
 import dev.untaint.core.trace.closure.RetentionCheck;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.core.trace.closure.TraceOutput;
+import dev.untaint.core.trace.closure.TracePhase;
 import dev.untaint.core.trace.closure.Workers;
 import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.feed.Feeds;
@@ -24,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Computes one log group's part of a taint closure, and the feeds of its shards, in bounded calls. One background task
@@ -47,12 +51,6 @@ public final class Tracer {
     /** A group that finds most members also loads them all, so it must find many between two rounds of loading. */
     private static final int ACCEPTED_PER_THREAD = 16_384;
 
-    /** Eviction costs reads, so it starts only when less than this fraction of the memory budget is left. */
-    private static final int EVICTION_MARGIN_DIVISOR = 8;
-
-    /** It is repeated after each growth by this fraction of the budget. */
-    private static final int EVICTIONS_PER_BUDGET = 32;
-
     final TraceContext context;
     final Partitions partitions;
     final Feeds feeds;
@@ -62,17 +60,16 @@ public final class Tracer {
     private final MarkedSearch markedSearch;
     private final TailScan tailScan;
     private final RetentionCheck retention;
-    private final MemoryBudget.Reservation memory;
+    private final TracerMemory memory;
     /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
 
     private String refusal;
-    /** The memory that was left after the last eviction. */
-    private long evictionBytes;
+    private boolean closed;
 
     /**
-     * Creates a tracer that refuses a closure for which the budget of {@code memory} has no room. A frozen job is never
-     * refused, but its memory counts.
+     * Creates a tracer that spills what the budget of {@code memory} cannot hold. It refuses a closure only if that is
+     * impossible. A frozen job may exceed the budget instead.
      */
     public Tracer(
             TraceJob job, History history, Topology topology, Background background, MemoryBudget.Reservation memory) {
@@ -80,15 +77,15 @@ public final class Tracer {
     }
 
     Tracer(TraceJob job, History history, Topology topology, Workers workers, MemoryBudget.Reservation memory) {
-        this.memory = memory;
         this.workers = workers;
-        context = new TraceContext(job, history, topology);
+        context = new TraceContext(job, history, topology, memory.getBudget());
         partitions = new Partitions(context, workers, memory.getMaxBytes());
         feeds = new Feeds(context, workers, partitions);
         retention = new RetentionCheck(job);
         memberLoader = new MemberLoader(context, workers, partitions, feeds, retention);
         markedSearch = new MarkedSearch(context);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
+        this.memory = new TracerMemory(memory, context, partitions, this::getAllocatedBytes);
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
     }
 
@@ -96,8 +93,24 @@ public final class Tracer {
      * Does a bounded amount of work. A ready feed that gets no chunk and is still unsent must be offered again. After a
      * refusal, calls do nothing, and the tracer is never idle.
      */
-    public TraceOutput advance(TraceInput input) {
-        receivedBatches.addAll(input.members());
+    public synchronized TraceOutput advance(TraceInput input) {
+        try {
+            return closed ? TraceOutput.createRefusal(refusal) : runCall(input);
+        } catch (SpillException error) {
+            refusal = Refusals.describeFullDisk(context.members, error);
+            close(); // A collection may be half changed.
+            return TraceOutput.createRefusal(refusal);
+        } finally {
+            workers.enterPhase(null);
+        }
+    }
+
+    private TraceOutput runCall(TraceInput input) {
+        workers.enterPhase(TracePhase.MANAGE_MEMORY);
+        for (MemberBatch batch : input.members()) {
+            receivedBatches.add(context.members.retainBatch(batch));
+        }
+        workers.enterPhase(TracePhase.BUILD_FEEDS);
         feeds.restartFeeds(input.restartedFeeds());
         if (context.endOffset == 0) {
             context.endOffset = input.endOffset();
@@ -105,7 +118,8 @@ public final class Tracer {
         long work = 0;
         while (work < (long) WORK_PER_THREAD * workers.getParallelism() && refusal.isEmpty() && !isIdle(input)) {
             work += runPhase(input.endOffset());
-            String shortage = reserveMemory();
+            workers.enterPhase(TracePhase.MANAGE_MEMORY);
+            String shortage = memory.reserve();
             if (!context.job.frozen()) {
                 refusal = shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
             }
@@ -114,35 +128,41 @@ public final class Tracer {
         if (idle && work > 0) {
             partitions.getAll().forEach(partition -> partition.fold.loader.clearLargeRecords());
         }
-        return createOutput(createChunks(input, idle), idle);
+        workers.enterPhase(TracePhase.BUILD_FEEDS);
+        List<TraceOutput.Chunk> chunks = createChunks(input, idle);
+        workers.enterPhase(TracePhase.BUILD_OUTPUT);
+        return createOutput(chunks, idle);
     }
 
     /** Returns an estimate of the memory that the tracer and its members use. */
     public long getAllocatedBytes() {
         return context.members.getAllocatedBytes()
+                + context.earlierClosures.getAllocatedBytes()
                 + retention.getAllocatedBytes()
                 + partitions.getAllocatedBytes()
                 + feeds.getAllocatedBytes();
     }
 
-    /** Returns the refusal for a lack of memory, or an empty string. */
-    private String reserveMemory() {
-        long byteCount = getAllocatedBytes();
-        long maxBytes = memory.getMaxBytes();
-        if (byteCount + memory.getOtherBytes() > maxBytes - maxBytes / EVICTION_MARGIN_DIVISOR
-                && byteCount - evictionBytes > maxBytes / EVICTIONS_PER_BUDGET) {
-            partitions.evictEvents();
-            byteCount = getAllocatedBytes();
-            evictionBytes = byteCount;
-        }
-        long otherBytes = memory.getOtherBytes();
-        if (byteCount + otherBytes <= maxBytes || context.job.frozen()) {
-            memory.resize(byteCount);
-        } else {
-            // The caller drops this tracer, so others that grow at the same time need not be refused too.
-            memory.close();
-        }
-        return Refusals.checkMemory(context.members, byteCount, otherBytes, maxBytes);
+    /** Returns the size of the spill file of the tracer's collections. */
+    public long getSpilledBytes() {
+        return context.allocator.getSpilledBytes();
+    }
+
+    /** See {@link Workers#setClock}. */
+    public void setClock(LongSupplier monotonicMillis) {
+        workers.setClock(monotonicMillis);
+    }
+
+    /** Returns the times since the last call of this method. Only between calls of {@link #advance}. */
+    public PhaseTimes drainPhaseTimes() {
+        return workers.drainTimes();
+    }
+
+    /** Waits for a running call, and frees the spill file. Any thread but the owner thread may call. */
+    public synchronized void close() {
+        closed = true;
+        memory.release();
+        context.allocator.deleteSpillFile();
     }
 
     private boolean isIdle(TraceInput input) {
@@ -166,12 +186,15 @@ public final class Tracer {
     private long runPhase(long endOffset) {
         int batchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);
         if (needsMarkedSearch()) {
+            workers.enterPhase(TracePhase.SEARCH_MARKED);
             return markedSearch.searchPage();
         }
         if (memberLoader.hasDeferredEffects()) {
+            workers.enterPhase(TracePhase.LOAD_MEMBERS);
             return memberLoader.loadDeferredEffects();
         }
         if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
+            workers.enterPhase(TracePhase.ADD_MEMBERS);
             MemberBatch batch = receivedBatches.removeFirst();
             if (batch.hasStartTimes()) {
                 retention.addReceived(batch);
@@ -181,11 +204,14 @@ public final class Tracer {
             return batch.size() / 4L + 1;
         }
         if (getLoadableCount() > 0) {
+            workers.enterPhase(TracePhase.LOAD_MEMBERS);
             return memberLoader.loadMembers(context.members.takePending(batchSize));
         }
         if (context.endOffset < endOffset) {
+            workers.enterPhase(TracePhase.SCAN_TAIL);
             return tailScan.scanPage(endOffset);
         }
+        workers.enterPhase(TracePhase.FOLD);
         return partitions.sweep(ACCEPTED_PER_THREAD * workers.getParallelism());
     }
 

@@ -34,6 +34,8 @@ final class TestRun {
     /** Evicts events after each call, as a tracer does that is short of memory. */
     boolean evictsEvents;
 
+    boolean dropsCaches;
+
     private final TestCluster cluster;
     private final Selector selector;
     private final int epoch;
@@ -65,6 +67,9 @@ final class TestRun {
                     new TraceInput(endOffset, repairEndOffset, batches, List.copyOf(restartedFeeds), readyFeeds));
             if (evictsEvents) {
                 tracer.partitions.evictEvents();
+            }
+            if (dropsCaches) {
+                tracer.partitions.dropCaches();
             }
             restartedFeeds.clear();
             members.addAll(output.added());

@@ -3,6 +3,7 @@ package dev.untaint.core.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StoredRecord;
@@ -93,7 +94,11 @@ class TracerPropertyTest {
         workload.runSteps(stepCount);
         List<String> results = new ArrayList<>();
         for (int repairCount = 1 + random.nextInt(3); repairCount > 0; repairCount--) {
-            TestRun run = TestRun.create(cluster, workload.drawSelector(), background);
+            MemoryBudget budget = new MemoryBudget(4L << 40, new TestDisk(Long.MAX_VALUE)::createFile);
+            budget.createReservation().resize(seed % 3 == 0 ? 3L << 40 : 0); // Then all pages are spilled.
+            TestRun run =
+                    TestRun.createLimited(cluster, workload.drawSelector(), background, 0, Long.MAX_VALUE, budget);
+            run.dropsCaches = seed % 5 == 0;
             run.evictsEvents = seed % 2 == 1;
             for (int call = random.nextInt(40); call > 0; call--) {
                 run.advanceRandomly(random);

@@ -87,7 +87,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> fileGroupCount, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
                 clusterFile.settings().maxClosureRequests(),
-                createTracerBudget());
+                createTracerBudget(config.dataDirectory()));
         inspections = new ShardInspections(context, host.getLoop());
     }
 
@@ -326,11 +326,13 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         replicas.forEach(replica -> replica.log.close());
     }
 
-    private static MemoryBudget createTracerBudget() {
+    private static MemoryBudget createTracerBudget(Path spillDirectory) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        return new MemoryBudget(Math.clamp(
-                heapBytes - RESERVED_HEAP_BYTES,
-                heapBytes / 100 * MIN_TRACER_HEAP_PERCENT,
-                heapBytes / 100 * TRACER_HEAP_PERCENT));
+        return new MemoryBudget(
+                Math.clamp(
+                        heapBytes - RESERVED_HEAP_BYTES,
+                        heapBytes / 100 * MIN_TRACER_HEAP_PERCENT,
+                        heapBytes / 100 * TRACER_HEAP_PERCENT),
+                () -> new MappedSpillFile(spillDirectory));
     }
 }

@@ -1,8 +1,10 @@
 package dev.untaint.core.trace.closure;
 
+import dev.untaint.core.repair.BatchSpiller;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.collection.PageAllocator;
+import dev.untaint.core.trace.collection.PagedLongs;
 import dev.untaint.core.trace.collection.RequestSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,13 +14,24 @@ import java.util.List;
  * between parallel phases, during which tasks only read.
  */
 public final class Members {
-    private final RequestSet set = new RequestSet();
-    private final LongArrayList pendingIds = new LongArrayList();
+    private final PageAllocator allocator;
+    private final BatchSpiller spiller;
+    private final RequestSet set;
+    private final PagedLongs pendingIds;
     private final Candidates found = new Candidates();
     private final List<MemberBatch> received = new ArrayList<>();
-    private int pendingStart;
+    private long pendingStart;
+    private long pendingEnd;
     private long count;
     private long markedCount;
+    private long batchBytes;
+
+    Members(PageAllocator allocator, BatchSpiller spiller) {
+        this.allocator = allocator;
+        this.spiller = spiller;
+        set = new RequestSet(allocator);
+        pendingIds = new PagedLongs(allocator);
+    }
 
     public boolean contains(long requestId) {
         return set.contains(requestId);
@@ -39,36 +52,50 @@ public final class Members {
         candidates.clear();
     }
 
+    /** Accounts for a batch that the caller of the tracer keeps, or spills it. */
+    public MemberBatch retainBatch(MemberBatch batch) {
+        if (!allocator.tryReserveHeap(batch.getHeapBytes())) {
+            spiller.spill(batch);
+        }
+        batchBytes += batch.getHeapBytes();
+        return batch;
+    }
+
     public void addReceived(MemberBatch batch) {
-        long[] ids = new long[batch.size()];
-        long[] causes = new long[batch.size()];
+        long[] ids = batch.ids();
+        long[] causes = batch.causes();
         int size = 0;
-        for (int index = 0; index < batch.size(); index++) {
-            if (add(batch.ids()[index], batch.causes()[index])) {
-                ids[size] = batch.ids()[index];
-                causes[size++] = batch.causes()[index];
+        while (size < ids.length && add(ids[size], causes[size])) {
+            size++;
+        }
+        if (size == ids.length) {
+            received.add(batch);
+            return;
+        }
+        long[] newIds = ids.clone();
+        long[] newCauses = causes.clone();
+        for (int index = size + 1; index < ids.length; index++) {
+            if (add(ids[index], causes[index])) {
+                newIds[size] = ids[index];
+                newCauses[size++] = causes[index];
             }
         }
-        if (size > 0) {
-            received.add(
-                    size == batch.size()
-                            ? batch
-                            : new MemberBatch(Arrays.copyOf(ids, size), Arrays.copyOf(causes, size)));
-        }
+        received.add(retainBatch(new MemberBatch(Arrays.copyOf(newIds, size), Arrays.copyOf(newCauses, size))));
     }
 
     public int getPendingCount() {
-        return pendingIds.size() - pendingStart;
+        return Math.clamp(pendingEnd - pendingStart, 0, Integer.MAX_VALUE);
     }
 
     /** Removes up to {@code maxCount} pending members, and returns their ids in increasing order. */
     public long[] takePending(int maxCount) {
-        int end = pendingStart + Math.min(maxCount, getPendingCount());
-        long[] ids = Arrays.copyOfRange(pendingIds.elements(), pendingStart, end);
-        pendingStart = end;
-        if (pendingStart >= getPendingCount()) {
-            pendingIds.removeElements(0, pendingStart);
+        long[] ids = new long[Math.min(maxCount, getPendingCount())];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = pendingIds.get(pendingStart++);
+        }
+        if (pendingStart == pendingEnd) {
             pendingStart = 0;
+            pendingEnd = 0;
         }
         Arrays.sort(ids);
         return ids;
@@ -76,11 +103,14 @@ public final class Members {
 
     /** Returns the members that this tracer has found since the last call. */
     public List<MemberBatch> drainFound() {
-        return found.drainBatches();
+        List<MemberBatch> batches = found.drainBatches();
+        batches.forEach(this::retainBatch);
+        return batches;
     }
 
     /** Returns the new members that were received since the last call. */
     public List<MemberBatch> drainReceived() {
+        received.removeIf(batch -> batch.size() == 0);
         List<MemberBatch> batches = List.copyOf(received);
         received.clear();
         return batches;
@@ -94,19 +124,19 @@ public final class Members {
         return markedCount;
     }
 
-    /** Includes the batches, which the caller of the tracer keeps. */
+    /** Includes the retained batches. */
     public long getAllocatedBytes() {
-        return count * (RequestSet.BYTES_PER_ID + 2 * Long.BYTES);
+        return set.getHeapBytes() + pendingIds.getHeapBytes() + batchBytes;
     }
 
     private boolean add(long requestId, long cause) {
         if (!set.add(requestId)) {
             return false;
         }
-        pendingIds.add(requestId);
+        pendingIds.ensureCapacity(pendingEnd + 1);
+        pendingIds.set(pendingEnd++, requestId);
         count++;
         markedCount += cause == MemberBatch.MARKED ? 1 : 0;
-
         return true;
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.core.trace.closure;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.SpillException;
 import dev.untaint.core.record.Ids;
 import java.time.Instant;
 import java.util.Arrays;
@@ -43,6 +44,11 @@ public final class Refusals {
         }
         return "the closure exceeds the tracer's memory budget of " + (maxBytes >> MEBIBYTE_SHIFT) + " MiB after "
                 + members.getCount() + " requests" + describeRemedy(allocatedBytes, otherBytes, maxBytes);
+    }
+
+    public static String describeFullDisk(Members members, SpillException error) {
+        return "the closure exceeds the tracer's memory budget after " + members.getCount() + " requests, and "
+                + error.getMessage() + "; free disk space on the log nodes, or give them more heap";
     }
 
     public static String describeRemedy(long allocatedBytes, long otherBytes, long maxBytes) {

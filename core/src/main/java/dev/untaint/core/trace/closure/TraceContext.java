@@ -1,11 +1,14 @@
 package dev.untaint.core.trace.closure;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.BatchSpiller;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.trace.collection.PageAllocator;
 import dev.untaint.core.trace.fold.FoldState;
 import dev.untaint.core.trace.fold.RemovalLookup;
 
@@ -15,17 +18,26 @@ public final class TraceContext implements RemovalLookup {
     public final History history;
     public final Topology topology;
     public final EarlierClosures earlierClosures;
-    public final Members members = new Members();
+    public final Members members;
+    public final PageAllocator allocator;
     /** Lookups end here. The records from here to the input's endOffset are the tail, which has not been scanned. */
     public long endOffset;
 
     private final long[] serviceHashes;
 
+    /** Creates a context that keeps everything on the heap. */
     public TraceContext(TraceJob job, History history, Topology topology) {
+        this(job, history, topology, new MemoryBudget(0));
+    }
+
+    /** {@code budget} supplies the spill files. */
+    public TraceContext(TraceJob job, History history, Topology topology, MemoryBudget budget) {
+        allocator = new PageAllocator(budget.createSpillFile());
+        members = new Members(allocator, new BatchSpiller(budget));
         this.job = job;
         this.history = history;
         this.topology = topology;
-        earlierClosures = new EarlierClosures(job.earlierClosures());
+        earlierClosures = new EarlierClosures(job.earlierClosures(), allocator);
         serviceHashes = new long
                 [topology.getShards().stream().mapToInt(ShardInfo::id).max().orElse(0) + 1];
         for (ShardInfo shard : topology.getShards()) {

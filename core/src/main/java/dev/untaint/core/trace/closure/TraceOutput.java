@@ -32,18 +32,23 @@ public record TraceOutput(
         String refusal,
         String provisionalRefusal) {
     /** Stands for the output before the first call. */
-    public static final TraceOutput NONE = new TraceOutput(
-            List.of(),
-            List.of(),
-            List.of(),
-            false,
-            List.of(),
-            List.of(),
-            List.of(),
-            Long.MAX_VALUE,
-            TraceCounts.ZERO,
-            "",
-            "");
+    public static final TraceOutput NONE = createRefusal("");
+
+    /** Returns an output that has nothing but {@code refusal}. */
+    public static TraceOutput createRefusal(String refusal) {
+        return new TraceOutput(
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                Long.MAX_VALUE,
+                TraceCounts.ZERO,
+                refusal,
+                "");
+    }
 
     /** {@code items} is encoded by {@link FeedItem#CHUNK_CODEC}, and has about 64 KiB at most, or one large item. */
     public record Chunk(int shardId, byte[] items) {}

@@ -2,7 +2,6 @@ package dev.untaint.core.trace.collection;
 
 import dev.untaint.core.codec.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,19 +17,26 @@ public final class ByteArena {
     private static final int LENGTH_BITS = 26;
     private static final int POSITION_BITS = 18;
 
-    private final List<byte[]> pages = new ArrayList<>();
+    private final PageAllocator allocator;
+    private final List<Page> pages = new ArrayList<>();
     private int usedBytes;
-    private long allocatedBytes;
+    private long totalBytes;
+    private long heapBytes;
+
+    public ByteArena(PageAllocator allocator) {
+        this.allocator = allocator;
+    }
 
     /** Copies the first {@code length} bytes, and returns their address: page number, position and length. */
     public long add(byte[] bytes, int length) {
-        if (pages.isEmpty() || length >= pages.getLast().length - usedBytes) {
-            int pageBytes = Math.max(length, Math.clamp(allocatedBytes, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
-            pages.add(new byte[pageBytes]);
-            allocatedBytes += pageBytes;
+        if (pages.isEmpty() || length >= pages.getLast().getByteCount() - usedBytes) {
+            int pageBytes = Math.max(length, Math.clamp(totalBytes, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+            pages.add(allocator.allocate(pageBytes));
+            totalBytes += pageBytes;
+            heapBytes += pages.getLast().getHeapBytes();
             usedBytes = 0;
         }
-        System.arraycopy(bytes, 0, pages.getLast(), usedBytes, length);
+        pages.getLast().setBytes(usedBytes, bytes, length);
         long address = ((long) pages.size() << POSITION_BITS | usedBytes) << LENGTH_BITS | length;
         usedBytes += length;
         return address;
@@ -41,39 +47,37 @@ public final class ByteArena {
         if (address == NONE || length > getLength(address)) {
             return add(bytes, length);
         }
-        System.arraycopy(bytes, 0, getPage(address), getPosition(address), length);
+        getPage(address).setBytes(getPosition(address), bytes, length);
         return address - getLength(address) + length;
     }
 
     public boolean contentEquals(long address, byte[] bytes, int length) {
-        int position = getPosition(address);
-        return Arrays.equals(getPage(address), position, position + getLength(address), bytes, 0, length);
+        return getLength(address) == length && getPage(address).contentEquals(getPosition(address), bytes, length);
     }
 
     /** Returns a byte at or near {@code address}. Its only use is to load a cache line. */
     int touchByte(long address) {
-        byte[] page = getPage(address);
-        return page[Math.min(getPosition(address), page.length - 1)];
+        Page page = getPage(address);
+        return page.getByte(Math.min(getPosition(address), page.getByteCount() - 1));
     }
 
     public byte[] getBytes(long address) {
-        int position = getPosition(address);
-        return Arrays.copyOfRange(getPage(address), position, position + getLength(address));
+        return getPage(address).getBytes(getPosition(address), getLength(address));
     }
 
     public void copyTo(long address, ByteWriter writer) {
-        writer.writeRaw(getPage(address), getPosition(address), getLength(address));
+        getPage(address).copyTo(getPosition(address), getLength(address), writer);
     }
 
     public long getAllocatedBytes() {
-        return allocatedBytes;
+        return heapBytes;
     }
 
     static int getLength(long address) {
         return (int) address & ((1 << LENGTH_BITS) - 1);
     }
 
-    private byte[] getPage(long address) {
+    private Page getPage(long address) {
         return pages.get((int) (address >>> (LENGTH_BITS + POSITION_BITS)) - 1);
     }
 

@@ -1,71 +1,65 @@
 package dev.untaint.core.trace.collection;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Arrays;
-
 /** The fields that wait for a fold, each once, in order of offset. Not thread-safe. */
 public final class FieldQueue {
     public static final long EMPTY = Long.MAX_VALUE;
 
-    private static final int BYTES_PER_FIELD = 48;
+    /** By row: {@link #EMPTY} minus its offset, which is 0 if it is not queued. */
+    private final PagedLongs priorities;
 
-    private final Int2LongOpenHashMap offsetsByRow = new Int2LongOpenHashMap();
-    /** A binary heap. An entry that differs from offsetsByRow is obsolete, and is dropped when it reaches the top. */
-    private long[] offsets = new long[8];
+    /** A binary heap of offsets and rows. An entry that is obsolete is dropped when it reaches the top. */
+    private final PagedLongs entries;
 
-    private int[] rows = new int[8];
     private int size;
 
-    public FieldQueue() {
-        offsetsByRow.defaultReturnValue(EMPTY);
+    public FieldQueue(PageAllocator allocator) {
+        priorities = new PagedLongs(allocator);
+        entries = new PagedLongs(allocator);
     }
 
     public boolean contains(int row) {
-        return offsetsByRow.containsKey(row);
+        return getQueuedOffset(row) != EMPTY;
     }
 
     /** Queues {@code row}, unless it is queued at or before {@code offset}. */
     public void add(int row, long offset) {
-        if (offset >= offsetsByRow.get(row)) {
+        if (offset >= getQueuedOffset(row)) {
             return;
         }
-        offsetsByRow.put(row, offset);
-        if (size == rows.length) {
-            offsets = Arrays.copyOf(offsets, 2 * size);
-            rows = Arrays.copyOf(rows, 2 * size);
-        }
+        priorities.ensureCapacity(row + 1L);
+        priorities.set(row, EMPTY - offset);
         int index = size++;
-        for (; index > 0 && offsets[(index - 1) / 2] > offset; index = (index - 1) / 2) {
+        entries.ensureCapacity(2L * size);
+        for (; index > 0 && getOffset((index - 1) / 2) > offset; index = (index - 1) / 2) {
             moveEntry((index - 1) / 2, index);
         }
-        offsets[index] = offset;
-        rows[index] = row;
+        setEntry(index, offset, row);
     }
 
     public long getFirstOffset() {
-        return size == 0 ? EMPTY : offsets[0];
+        return size == 0 ? EMPTY : getOffset(0);
     }
 
     /** Removes the field with the first offset, and returns its row. */
     public int removeFirst() {
-        int row = rows[0];
-        offsetsByRow.remove(row);
-        while (size > 0 && offsetsByRow.get(rows[0]) != offsets[0]) {
+        int row = getRow(0);
+        priorities.set(row, 0);
+        while (size > 0 && getQueuedOffset(getRow(0)) != getOffset(0)) {
             removeTop();
         }
         return row;
     }
 
     public long getAllocatedBytes() {
-        return (long) rows.length * BYTES_PER_FIELD;
+        return priorities.getHeapBytes() + entries.getHeapBytes();
     }
 
     private void removeTop() {
         size--;
         int index = 0;
         for (int child = 1; child < size; child = 2 * index + 1) {
-            child += child + 1 < size && offsets[child + 1] < offsets[child] ? 1 : 0;
-            if (offsets[child] >= offsets[size]) {
+            child += child + 1 < size && getOffset(child + 1) < getOffset(child) ? 1 : 0;
+            if (getOffset(child) >= getOffset(size)) {
                 break;
             }
             moveEntry(child, index);
@@ -74,8 +68,24 @@ public final class FieldQueue {
         moveEntry(size, index);
     }
 
+    private long getQueuedOffset(int row) {
+        return row < priorities.getCapacity() ? EMPTY - priorities.get(row) : EMPTY;
+    }
+
+    private long getOffset(int index) {
+        return entries.get(2L * index);
+    }
+
+    private int getRow(int index) {
+        return (int) entries.get(2L * index + 1);
+    }
+
+    private void setEntry(int index, long offset, int row) {
+        entries.set(2L * index, offset);
+        entries.set(2L * index + 1, row);
+    }
+
     private void moveEntry(int from, int to) {
-        offsets[to] = offsets[from];
-        rows[to] = rows[from];
+        setEntry(to, getOffset(from), getRow(from));
     }
 }

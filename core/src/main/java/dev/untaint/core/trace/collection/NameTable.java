@@ -3,7 +3,6 @@ package dev.untaint.core.trace.collection;
 import dev.untaint.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 
 /**
  * A hash table from a parent and a name to a row of longs, in primitive arrays only. Rows are numbered from 0, start as
@@ -12,8 +11,6 @@ import java.util.Arrays;
 public final class NameTable {
     public static final int NOT_FOUND = -1;
 
-    private static final int PAGE_SHIFT = 12;
-    private static final int PAGE_ROWS = 1 << PAGE_SHIFT;
     private static final int INITIAL_ROWS = 8;
     /** A smaller table stays in the processor's cache. */
     private static final int MIN_PREFETCHED_ROWS = 64;
@@ -30,16 +27,27 @@ public final class NameTable {
     long touchedSum;
 
     private final int stride;
-    private final ByteArena names = new ByteArena();
-    private long[][] pages;
+    private final PageAllocator allocator;
+    private final ByteArena names;
+    private final PagedLongs cells;
     /** Each slot holds a 32-bit hash and the row number plus 1, so a probe and a resize read no row. */
-    private long[] slots = new long[2 * INITIAL_ROWS];
+    private PagedLongs slots;
+
+    private int mask = 2 * INITIAL_ROWS - 1;
 
     private int rowCount;
 
     public NameTable(int columnCount) {
+        this(columnCount, PageAllocator.HEAP);
+    }
+
+    public NameTable(int columnCount, PageAllocator allocator) {
+        this.allocator = allocator;
         stride = columnCount - PARENT;
-        pages = new long[][] {new long[INITIAL_ROWS * stride]};
+        names = new ByteArena(allocator);
+        cells = new PagedLongs(allocator);
+        slots = new PagedLongs(allocator);
+        slots.ensureCapacity(mask + 1L);
     }
 
     public int getRowCount() {
@@ -48,20 +56,20 @@ public final class NameTable {
 
     /** Returns the row or {@link #NOT_FOUND}. {@code term} is a hash of {@code parent} and {@code name}. */
     public int find(long term, long parent, byte[] name) {
-        return (int) slots[findSlot(computeHash(term), parent, name)] - 1;
+        return (int) slots.get(findSlot(computeHash(term), parent, name)) - 1;
     }
 
     public int findOrAdd(long term, long parent, byte[] name) {
         int hash = computeHash(term);
         int slot = findSlot(hash, parent, name);
-        if (slots[slot] != 0) {
-            return (int) slots[slot] - 1;
+        if (slots.get(slot) != 0) {
+            return (int) slots.get(slot) - 1;
         }
         int row = addRow();
         set(row, PARENT, parent);
         set(row, NAME, names.add(name, name.length));
-        slots[slot] = (long) hash << Integer.SIZE | (row + 1);
-        if (rowCount > slots.length / 4 * 3) {
+        slots.set(slot, (long) hash << Integer.SIZE | (row + 1));
+        if (rowCount > (mask + 1) / 4 * 3) {
             growSlots();
         }
         return row;
@@ -70,11 +78,12 @@ public final class NameTable {
     /** Visits each row whose hash is that of one of {@code terms}, in their order. It compares no names. */
     public void visitRows(LongArrayList terms, RowVisitor visitor) {
         prefetchRows(terms);
-        int mask = slots.length - 1;
         for (int index = 0; index < terms.size(); index++) {
             int hash = computeHash(terms.getLong(index));
-            for (int slot = findHash(hash, hash & mask); slots[slot] != 0; slot = findHash(hash, (slot + 1) & mask)) {
-                visitor.visit(index, (int) slots[slot] - 1);
+            for (int slot = findHash(hash, hash & mask);
+                    slots.get(slot) != 0;
+                    slot = findHash(hash, (slot + 1) & mask)) {
+                visitor.visit(index, (int) slots.get(slot) - 1);
             }
         }
     }
@@ -91,14 +100,13 @@ public final class NameTable {
 
     /** Returns the rows that it has loaded. */
     private int[] prefetchRows(LongArrayList terms) {
-        int mask = slots.length - 1;
         int[] rows = new int[rowCount < MIN_PREFETCHED_ROWS ? 0 : Math.min(terms.size(), MAX_PREFETCHED_TERMS)];
         for (int index = 0; index < rows.length; index++) {
-            touchedSum += slots[computeHash(terms.getLong(index)) & mask];
+            touchedSum += slots.get(computeHash(terms.getLong(index)) & mask);
         }
         for (int index = 0; index < rows.length; index++) {
             int hash = computeHash(terms.getLong(index));
-            rows[index] = Math.max(0, (int) slots[findHash(hash, hash & mask)] - 1);
+            rows[index] = Math.max(0, (int) slots.get(findHash(hash, hash & mask)) - 1);
         }
         for (int row : rows) {
             touchedSum += get(row, PARENT) + get(row, PARENT + stride - 1);
@@ -107,11 +115,11 @@ public final class NameTable {
     }
 
     public long get(int row, int column) {
-        return pages[row >>> PAGE_SHIFT][getIndex(row, column)];
+        return cells.get(getIndex(row, column));
     }
 
     public void set(int row, int column, long value) {
-        pages[row >>> PAGE_SHIFT][getIndex(row, column)] = value;
+        cells.set(getIndex(row, column), value);
     }
 
     public long getParent(int row) {
@@ -129,18 +137,17 @@ public final class NameTable {
     }
 
     public long getAllocatedBytes() {
-        return ((long) rowCount * stride + slots.length) * Long.BYTES + names.getAllocatedBytes();
+        return cells.getHeapBytes() + slots.getHeapBytes() + names.getAllocatedBytes();
     }
 
-    private int getIndex(int row, int column) {
-        return (row & (PAGE_ROWS - 1)) * stride + column - PARENT;
+    private long getIndex(int row, int column) {
+        return (long) row * stride + column - PARENT;
     }
 
     private int findSlot(int hash, long parent, byte[] name) {
-        int mask = slots.length - 1;
         int slot = findHash(hash, hash & mask);
-        for (; slots[slot] != 0; slot = findHash(hash, (slot + 1) & mask)) {
-            int row = (int) slots[slot] - 1;
+        for (; slots.get(slot) != 0; slot = findHash(hash, (slot + 1) & mask)) {
+            int row = (int) slots.get(slot) - 1;
             if (getParent(row) == parent && names.contentEquals(get(row, NAME), name, name.length)) {
                 break;
             }
@@ -151,33 +158,30 @@ public final class NameTable {
     /** Returns the first slot from {@code fromSlot} that is empty or has {@code hash}. */
     private int findHash(int hash, int fromSlot) {
         int slot = fromSlot;
-        while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hash) {
-            slot = (slot + 1) & (slots.length - 1);
+        while (slots.get(slot) != 0 && (int) (slots.get(slot) >>> Integer.SIZE) != hash) {
+            slot = (slot + 1) & mask;
         }
         return slot;
     }
 
     private int addRow() {
-        int page = rowCount >>> PAGE_SHIFT;
-        if (page == pages.length) {
-            pages = Arrays.copyOf(pages, page + 1);
-            pages[page] = new long[PAGE_ROWS * stride];
-        } else if (getIndex(rowCount, PARENT) == pages[page].length) {
-            pages[page] = Arrays.copyOf(pages[page], 2 * pages[page].length);
-        }
+        cells.ensureCapacity((rowCount + 1L) * stride);
         return rowCount++;
     }
 
     private void growSlots() {
-        long[] grown = new long[2 * slots.length];
-        int mask = grown.length - 1;
-        for (long entry : slots) {
+        PagedLongs grown = new PagedLongs(allocator);
+        int oldMask = mask;
+        mask = 2 * mask + 1;
+        grown.ensureCapacity(mask + 1L);
+        for (int oldSlot = 0; oldSlot <= oldMask; oldSlot++) {
+            long entry = slots.get(oldSlot);
             if (entry != 0) {
                 int slot = (int) (entry >>> Integer.SIZE) & mask;
-                while (grown[slot] != 0) {
+                while (grown.get(slot) != 0) {
                     slot = (slot + 1) & mask;
                 }
-                grown[slot] = entry;
+                grown.set(slot, entry);
             }
         }
         slots = grown;

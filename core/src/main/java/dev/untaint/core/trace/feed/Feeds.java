@@ -11,6 +11,7 @@ import dev.untaint.core.trace.closure.TraceOutput;
 import dev.untaint.core.trace.closure.Workers;
 import dev.untaint.core.trace.collection.ByteArena;
 import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.collection.PagedLongs;
 import dev.untaint.core.trace.collection.RequestSet;
 import dev.untaint.core.trace.field.ChunkWriter;
 import dev.untaint.core.trace.field.Partition;
@@ -38,9 +39,11 @@ public final class Feeds {
     private static final int ITEMS_PER_UNIT = 8;
 
     /** The members' effects on one shard. */
-    private static final class ShardEffects {
-        final LongArrayList effectIds = new LongArrayList();
-        final LongArrayList addresses = new LongArrayList();
+    private final class ShardEffects {
+        /** For each effect, its id and the address of its item. */
+        final PagedLongs entries = new PagedLongs(context.allocator);
+
+        int count;
         int sentCount;
     }
 
@@ -48,8 +51,8 @@ public final class Feeds {
     private final Workers workers;
     private final Partitions partitions;
     private final Int2ObjectOpenHashMap<ShardEffects> effectsByShard = new Int2ObjectOpenHashMap<>();
-    private final ByteArena effectItems = new ByteArena();
-    private final RequestSet resolvedEffectIds = new RequestSet();
+    private final ByteArena effectItems;
+    private final RequestSet resolvedEffectIds;
     /** The shards that have been given a chunk since their feed started. */
     private final BitSet startedFeeds = new BitSet();
 
@@ -61,13 +64,17 @@ public final class Feeds {
         this.context = context;
         this.workers = workers;
         this.partitions = partitions;
+        effectItems = new ByteArena(context.allocator);
+        resolvedEffectIds = new RequestSet(context.allocator);
     }
 
     public void addEffects(EffectBuffer buffer) {
         buffer.drain((shardId, effectId, item) -> {
             ShardEffects effects = effectsByShard.computeIfAbsent(shardId, _ -> new ShardEffects());
-            effects.effectIds.add(effectId);
-            effects.addresses.add(effectItems.add(item, item.length));
+            long index = 2L * effects.count++;
+            effects.entries.ensureCapacity(index + 2);
+            effects.entries.set(index, effectId);
+            effects.entries.set(index + 1, effectItems.add(item, item.length));
             effectCount++;
         });
     }
@@ -77,7 +84,11 @@ public final class Feeds {
     }
 
     public long getAllocatedBytes() {
-        return effectItems.getAllocatedBytes() + effectCount * 3 * Long.BYTES;
+        long byteCount = effectItems.getAllocatedBytes() + resolvedEffectIds.getHeapBytes();
+        for (ShardEffects effects : effectsByShard.values()) {
+            byteCount += effects.entries.getHeapBytes();
+        }
+        return byteCount;
     }
 
     public void restartFeeds(List<Integer> shardIds) {
@@ -107,7 +118,7 @@ public final class Feeds {
         partitions.getAll().forEach(partition -> partition.compensations.collectShards(shardsWithWork, unsentFeeds));
         effectsByShard.int2ObjectEntrySet().fastForEach(entry -> {
             shardsWithWork.set(entry.getIntKey());
-            if (entry.getValue().sentCount < entry.getValue().effectIds.size()) {
+            if (entry.getValue().sentCount < entry.getValue().count) {
                 unsentFeeds.set(entry.getIntKey());
             }
         });
@@ -177,10 +188,10 @@ public final class Feeds {
     private TraceOutput.@Nullable Chunk createChunk(int shardId, boolean idle) {
         ChunkWriter chunk = new ChunkWriter();
         ShardEffects effects = effectsByShard.get(shardId);
-        while (effects != null && effects.sentCount < effects.effectIds.size() && chunk.getRemainingBytes() > 0) {
-            int index = effects.sentCount++;
-            if (!resolvedEffectIds.contains(effects.effectIds.getLong(index))) {
-                effectItems.copyTo(effects.addresses.getLong(index), chunk.startItem());
+        while (effects != null && effects.sentCount < effects.count && chunk.getRemainingBytes() > 0) {
+            long index = 2L * effects.sentCount++;
+            if (!resolvedEffectIds.contains(effects.entries.get(index))) {
+                effectItems.copyTo(effects.entries.get(index + 1), chunk.startItem());
             }
         }
         // A shard keeps a chunk that has compensations, so effects in it would stay in memory uncompressed.

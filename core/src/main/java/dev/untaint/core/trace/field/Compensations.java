@@ -9,12 +9,13 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.trace.collection.ByteArena;
 import dev.untaint.core.trace.collection.FieldQueue;
+import dev.untaint.core.trace.collection.PageAllocator;
+import dev.untaint.core.trace.collection.RowQueue;
 import dev.untaint.core.trace.field.FieldTable.Column;
 import dev.untaint.core.trace.fold.Counter;
 import dev.untaint.core.trace.fold.FoldState;
 import dev.untaint.core.trace.read.FieldName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,29 +46,45 @@ public final class Compensations {
     private static final long UNEVALUATED = 1L << 21;
 
     /** This partition's part of one shard's feed. */
-    private static final class ShardQueue {
-        final IntArrayFIFOQueue rows = new IntArrayFIFOQueue();
+    private final class ShardQueue {
+        final int shardId;
+        final RowQueue rows = new RowQueue(allocator);
         /** Queued fields that wait until the tracer is idle. */
-        final IntArrayFIFOQueue deferredRows = new IntArrayFIFOQueue();
+        final RowQueue deferredRows = new RowQueue(allocator);
 
         /** Fields whose key has moved to another shard since they were sent. */
-        final IntArrayFIFOQueue movedRows = new IntArrayFIFOQueue();
+        final RowQueue movedRows = new RowQueue(allocator);
 
         long dirtyCount;
         long unevaluatedCount;
+
+        ShardQueue(int shardId) {
+            this.shardId = shardId;
+        }
     }
 
+    private final PageAllocator allocator;
     private final FieldTable table;
     private final FieldQueue foldQueue;
     private final Int2ObjectOpenHashMap<Timeline> timelines;
     private final Int2ObjectOpenHashMap<ShardQueue> queues = new Int2ObjectOpenHashMap<>();
+
+    /** The values of {@link #queues}, which each call of the tracer visits. */
+    private final List<ShardQueue> queueList = new ArrayList<>();
+
     /** Each compensation's encoding after its key and field. */
-    private final ByteArena encodings = new ByteArena();
+    private final ByteArena encodings;
 
     private final ByteWriter writer = new ByteWriter();
     private long dirtyCount;
 
-    Compensations(FieldTable table, FieldQueue foldQueue, Int2ObjectOpenHashMap<Timeline> timelines) {
+    Compensations(
+            FieldTable table,
+            FieldQueue foldQueue,
+            Int2ObjectOpenHashMap<Timeline> timelines,
+            PageAllocator allocator) {
+        this.allocator = allocator;
+        encodings = new ByteArena(allocator);
         this.table = table;
         this.foldQueue = foldQueue;
         this.timelines = timelines;
@@ -148,24 +165,23 @@ public final class Compensations {
 
     /** Adds the shards that have a compensation, and those that have unsent items. */
     public void collectShards(BitSet shardsWithWork, BitSet unsentFeeds) {
-        queues.int2ObjectEntrySet().fastForEach(entry -> {
-            ShardQueue queue = entry.getValue();
+        for (ShardQueue queue : queueList) {
             if (queue.dirtyCount > 0) {
-                shardsWithWork.set(entry.getIntKey());
+                shardsWithWork.set(queue.shardId);
             }
             if (!queue.rows.isEmpty() || !queue.deferredRows.isEmpty() || !queue.movedRows.isEmpty()) {
-                unsentFeeds.set(entry.getIntKey());
+                unsentFeeds.set(queue.shardId);
             }
-        });
+        }
     }
 
     /** Adds the shards that must evaluate a compensation before the repair may commit. */
     public void collectEvaluatingShards(BitSet shardIds) {
-        queues.int2ObjectEntrySet().fastForEach(entry -> {
-            if (entry.getValue().unevaluatedCount > 0) {
-                shardIds.set(entry.getIntKey());
+        for (ShardQueue queue : queueList) {
+            if (queue.unevaluatedCount > 0) {
+                shardIds.set(queue.shardId);
             }
-        });
+        }
     }
 
     public int getQueuedCount(int shardId) {
@@ -183,10 +199,10 @@ public final class Compensations {
             return;
         }
         while (chunk.getRemainingBytes() > 0 && !queue.movedRows.isEmpty()) {
-            chunk.addItem(createWithdrawal(queue.movedRows.dequeueInt()));
+            chunk.addItem(createWithdrawal(queue.movedRows.dequeue()));
         }
         while (chunk.getRemainingBytes() > 0 && (!queue.rows.isEmpty() || (idle && !queue.deferredRows.isEmpty()))) {
-            int row = (queue.rows.isEmpty() ? queue.deferredRows : queue.rows).dequeueInt();
+            int row = (queue.rows.isEmpty() ? queue.deferredRows : queue.rows).dequeue();
             if (getShardId(row) != shardId || !hasFlag(row, QUEUED)) {
                 continue;
             }
@@ -200,7 +216,11 @@ public final class Compensations {
     }
 
     public long getAllocatedBytes() {
-        return encodings.getAllocatedBytes() + dirtyCount * Long.BYTES;
+        long byteCount = encodings.getAllocatedBytes();
+        for (ShardQueue queue : queueList) {
+            byteCount += queue.rows.getHeapBytes() + queue.deferredRows.getHeapBytes() + queue.movedRows.getHeapBytes();
+        }
+        return byteCount;
     }
 
     private void writeItem(int row, ChunkWriter chunk) {
@@ -318,7 +338,13 @@ public final class Compensations {
     }
 
     private ShardQueue getQueue(int row) {
-        return queues.computeIfAbsent(getShardId(row), _ -> new ShardQueue());
+        ShardQueue queue = queues.get(getShardId(row));
+        if (queue == null) {
+            queue = new ShardQueue(getShardId(row));
+            queues.put(queue.shardId, queue);
+            queueList.add(queue);
+        }
+        return queue;
     }
 
     private int getShardId(int row) {

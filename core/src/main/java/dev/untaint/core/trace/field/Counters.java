@@ -102,6 +102,12 @@ final class Counters {
         return true;
     }
 
+    /** Leaves the fields with few records to folds, which need no memory between their runs. */
+    void dropSmallCounters() {
+        countersByRow.values().removeIf(counter -> counter.getRecordCount() < MIN_PAGE_RECORDS);
+        countersByRow.trim();
+    }
+
     long getAllocatedBytes() {
         return (long) countersByRow.size() * Counter.ALLOCATED_BYTES;
     }

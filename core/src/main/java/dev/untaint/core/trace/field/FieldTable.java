@@ -3,6 +3,7 @@ package dev.untaint.core.trace.field;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.collection.PageAllocator;
 import dev.untaint.core.trace.read.FieldName;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
@@ -30,8 +31,17 @@ public final class FieldTable {
 
     private static final long UPPER_UNIT = 1L << Integer.SIZE;
 
-    private final NameTable keys = new NameTable(2);
-    private final NameTable fields = new NameTable(Column.values().length);
+    private final NameTable keys;
+    private final NameTable fields;
+
+    public FieldTable() {
+        this(PageAllocator.HEAP);
+    }
+
+    FieldTable(PageAllocator allocator) {
+        keys = new NameTable(2, allocator);
+        fields = new NameTable(Column.values().length, allocator);
+    }
 
     public int getFieldCount() {
         return fields.getRowCount();

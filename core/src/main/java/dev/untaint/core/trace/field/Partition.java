@@ -27,10 +27,13 @@ public final class Partition implements MemberWrites.Visitor {
     private static final int MAX_TRANSIENT_RECORDS = 40;
     /** A symbolic compensation of a larger timeline may need several feed items, so the timeline is retained. */
     private static final int MAX_TRANSIENT_SYMBOLIC_BYTES = 16 << 10;
+    /** Under memory pressure, a symbolic compensation up to this size becomes one feed item. */
+    private static final int MAX_ENCODED_SYMBOLIC_BYTES = 1 << 20;
+
     /** The get_alls of a key with more fields are accepted regardless of the horizon. */
     private static final int MAX_ORDERED_KEY_FIELDS = 8;
 
-    public final FieldTable table = new FieldTable();
+    public final FieldTable table;
     public final Fold fold;
     public final Compensations compensations;
     final Counters counters;
@@ -38,7 +41,7 @@ public final class Partition implements MemberWrites.Visitor {
     final List<Timeline> unloadedTimelines = new ArrayList<>();
 
     private final TraceContext context;
-    private final FieldQueue queue = new FieldQueue();
+    private final FieldQueue queue;
     private final Int2ObjectOpenHashMap<Timeline> timelines = new Int2ObjectOpenHashMap<>();
     /** By key row: the first get_all in the tail that has not been compared with the key's dirty fields. */
     private final Int2LongLinkedOpenHashMap uncheckedScans = new Int2LongLinkedOpenHashMap();
@@ -53,8 +56,10 @@ public final class Partition implements MemberWrites.Visitor {
 
     Partition(TraceContext context) {
         this.context = context;
+        table = new FieldTable(context.allocator);
+        queue = new FieldQueue(context.allocator);
         fold = new Fold(context);
-        compensations = new Compensations(table, queue, timelines);
+        compensations = new Compensations(table, queue, timelines, context.allocator);
         counters = new Counters(context, table, queue, fold, compensations);
     }
 
@@ -173,6 +178,15 @@ public final class Partition implements MemberWrites.Visitor {
         }
     }
 
+    /** Drops the timelines, counters and ranges that a later fold can compute again from the history. */
+    void dropCaches() {
+        timelines.int2ObjectEntrySet().removeIf(entry -> tryRelease(entry.getIntKey(), entry.getValue()));
+        timelines.trim();
+        counters.dropSmallCounters();
+        fold.keyScans.clearRanges();
+        evictEvents();
+    }
+
     public long getAllocatedBytes() {
         return table.getAllocatedBytes()
                 + queue.getAllocatedBytes()
@@ -223,6 +237,8 @@ public final class Partition implements MemberWrites.Visitor {
             timelines.put(row, timeline);
             isRetained = true;
         }
+        timeline.isLoading =
+                suspendedOffset != Fold.COMPLETE && (awaitsNextWindow || fold.needsParallelLoad() || !fold.hasBudget());
         timelineBytes += isRetained ? timeline.getAllocatedBytes() : 0;
         if (suspendedOffset == Fold.COMPLETE) {
             compensations.update(row, timeline, isRetained);
@@ -233,6 +249,19 @@ public final class Partition implements MemberWrites.Visitor {
             unloadedTimelines.add(timeline);
         }
         return false;
+    }
+
+    /** Returns whether neither a fold in progress nor the feed needs {@code timeline} any longer. */
+    private boolean tryRelease(int row, Timeline timeline) {
+        if (queue.contains(row)) {
+            timeline.discardLaterBlocks();
+            return !timeline.isLoading;
+        }
+        if (timeline.getResumeState().isSymbolic() && timeline.getAllocatedBytes() > MAX_ENCODED_SYMBOLIC_BYTES) {
+            return false;
+        }
+        compensations.update(row, timeline, false);
+        return true;
     }
 
     private boolean shouldRetain(int row, Timeline timeline) {

@@ -2,6 +2,7 @@ package dev.untaint.core.trace.field;
 
 import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.closure.TracePhase;
 import dev.untaint.core.trace.closure.Workers;
 import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.fold.Counter;
@@ -75,6 +76,7 @@ public final class Partitions {
 
     /** Drains the buffers of some tasks, each of which has one for each partition index. Returns the work done. */
     public long addWrites(List<MemberWrites[]> buffersByTask) {
+        workers.enterPhase(TracePhase.REGISTER_WRITES);
         IntArrayList indexes = new IntArrayList();
         int[] stepCounts = new int[COUNT];
         long stepCount = 0;
@@ -144,6 +146,14 @@ public final class Partitions {
                 index -> partitions.get(index).evictEvents());
     }
 
+    /** Frees all that is not in pages and can be computed again. */
+    public void dropCaches() {
+        workers.runTasks(
+                partitions.size(),
+                Long.MAX_VALUE,
+                index -> partitions.get(index).dropCaches());
+    }
+
     public long getAllocatedBytes() {
         long byteCount = 0;
         for (Partition partition : partitions) {
@@ -169,6 +179,7 @@ public final class Partitions {
     }
 
     private long finishPhase(List<Partition> active) {
+        workers.enterPhase(TracePhase.ADD_MEMBERS);
         long work = 1;
         int unloadedCount = 0;
         for (Partition partition : active) {
@@ -176,6 +187,7 @@ public final class Partitions {
             unloadedCount += partition.unloadedTimelines.size() + partition.counters.unloaded.size();
             context.members.addFound(partition.fold.candidates);
         }
+        workers.enterPhase(TracePhase.LOAD_HOT_FIELDS);
         for (Partition partition : active) {
             for (Timeline timeline : partition.unloadedTimelines) {
                 work += loadInParallel(partition, timeline, MAX_TASK_WORK * workers.getParallelism() / unloadedCount);

@@ -25,6 +25,9 @@ final class Timeline {
     /** The field's feed has the surviving operations before this offset, or 0 if it needs a whole compensation. */
     long sentEndOffset;
 
+    /** The last fold used up its phase. If the timeline were dropped, the next fold might get no further. */
+    boolean isLoading;
+
     private long startOffset;
     private long recordCount;
     private long allocatedBytes;
@@ -62,6 +65,13 @@ final class Timeline {
                 blocks.set(index, block.createEvictedCopy());
                 allocatedBytes += blocks.get(index).getAllocatedBytes() - block.getAllocatedBytes();
             }
+        }
+    }
+
+    /** Discards the blocks after the next one to be folded. */
+    void discardLaterBlocks() {
+        while (blocks.size() > resumeIndex + 1) {
+            discardBlock(blocks.size() - 1);
         }
     }
 

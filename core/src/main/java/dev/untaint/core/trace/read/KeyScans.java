@@ -78,6 +78,14 @@ public final class KeyScans {
         cachedKeyRow = NameTable.NOT_FOUND;
     }
 
+    /** Frees the ranges. Only between phases, when all removed get_alls belong to known members. */
+    public void clearRanges() {
+        removedRanges.clear();
+        removedRanges.trim();
+        rangeCount = 0;
+        cachedKeyRow = NameTable.NOT_FOUND;
+    }
+
     public long getAllocatedBytes() {
         return rangeCount * BYTES_PER_RANGE;
     }

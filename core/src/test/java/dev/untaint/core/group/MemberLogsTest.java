@@ -1,0 +1,47 @@
+package dev.untaint.core.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage.BatchCount;
+import dev.untaint.core.message.ControlMessage.MemberSource;
+import dev.untaint.core.repair.MemberBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class MemberLogsTest {
+    private static final MemberSource FIRST = new MemberSource(1, Stamp.ZERO);
+    private static final MemberSource SECOND = new MemberSource(2, Stamp.ZERO);
+
+    private final List<Long> deliveredIds = new ArrayList<>();
+    private final MemberLogs logs = new MemberLogs(batch -> deliveredIds.add(batch.getId(0)));
+
+    @Test
+    void batchWaitsForItsWholeCallAndForItsCauses() {
+        addBatch(SECOND, 0, 30, List.of(new BatchCount(FIRST, 2)));
+        addBatch(FIRST, 0, 10, null);
+        assertThat(deliveredIds).isEmpty();
+        assertThat(logs.listDeliveredCounts()).isEmpty();
+
+        addBatch(FIRST, 1, 20, List.of());
+        addBatch(FIRST, 1, 20, List.of());
+        assertThat(deliveredIds).containsExactly(10L, 20L, 30L);
+    }
+
+    @Test
+    void batchesWhoseCausesAreLostAreDiscarded() {
+        addBatch(SECOND, 0, 10, List.of());
+        addBatch(SECOND, 1, 20, List.of(new BatchCount(FIRST, 1)));
+        logs.discardUndelivered();
+
+        assertThat(logs.getEntryCount(SECOND)).isOne();
+        assertThat(deliveredIds).containsExactly(10L);
+    }
+
+    private void addBatch(MemberSource source, int index, long id, @Nullable List<BatchCount> dependencies) {
+        logs.addReceived(
+                source, index, new MemberLogs.Entry(new MemberBatch(new long[] {id}, new long[1]), dependencies));
+    }
+}
