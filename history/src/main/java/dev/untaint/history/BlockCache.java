@@ -19,6 +19,8 @@ final class BlockCache {
 
     final byte[] bytes = new byte[CAPACITY_BYTES];
 
+    int accessCount;
+
     private BlockCache(BlockLayout layout) {
         blockIds = new long[CAPACITY_BYTES / layout.getBlockBytes()];
     }

@@ -49,11 +49,6 @@ final class BlockCursor implements PostingCursor {
         position = limit;
     }
 
-    /** Returns the block of the current posting. */
-    int getBlock() {
-        return nextBlock - 1;
-    }
-
     @Override
     public boolean next() {
         if (position == limit && !loadNextBlock()) {

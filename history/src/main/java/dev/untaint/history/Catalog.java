@@ -130,6 +130,10 @@ final class Catalog {
         return available && claimedFiles.addAll(files);
     }
 
+    synchronized boolean hasClaimedFiles() {
+        return !claimedFiles.isEmpty();
+    }
+
     synchronized void releaseFiles(List<? extends HistoryFile> files) {
         files.forEach(claimedFiles::remove);
     }

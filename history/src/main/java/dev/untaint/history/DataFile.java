@@ -30,8 +30,8 @@ final class DataFile extends HistoryFile implements FrameSource {
     }
 
     @Override
-    public int touchBytes(long firstOffset, long lastOffset) {
-        return getFile().touchBytes(firstOffset - getStartOffset(), lastOffset - getStartOffset());
+    public void prefetch(long fromOffset, long toOffset) {
+        getFile().prefetch(fromOffset - getStartOffset(), toOffset - getStartOffset());
     }
 
     @Override

@@ -45,12 +45,27 @@ final class FileDirectory {
     }
 
     /** {@code inputs} gives the postings of the consecutive {@code ranges}. */
-    IndexRun createIndexRun(List<? extends OffsetRange> ranges, Function<IndexType, SortedPostings> inputs)
+    IndexRun createIndexRun(
+            List<? extends OffsetRange> ranges, Function<IndexType, SortedPostings> inputs, Columns.Input columns)
+            throws IOException {
+        return createRun(IndexRun.EXTENSION, ranges, inputs, columns);
+    }
+
+    /** Creates a temporary run that has only columns. */
+    IndexRun createPart(List<? extends OffsetRange> ranges, Columns.Input columns) throws IOException {
+        return createRun("part", ranges, _ -> SortedPostings.createEmpty(), columns);
+    }
+
+    private IndexRun createRun(
+            String extension,
+            List<? extends OffsetRange> ranges,
+            Function<IndexType, SortedPostings> inputs,
+            Columns.Input columns)
             throws IOException {
         long startOffset = ranges.getFirst().getStartOffset();
         long endOffset = ranges.getLast().getEndOffset();
-        Content content = output -> IndexRun.write(output, startOffset, endOffset, inputs);
-        return create(IndexRun.EXTENSION, ranges, content, IndexRun::new);
+        Content content = output -> IndexRun.write(output, startOffset, endOffset, inputs, columns);
+        return create(extension, ranges, content, IndexRun::new);
     }
 
     /** Hard-links the files of a checkpoint into this directory, and adds them to {@code files} as it opens them. */
@@ -64,6 +79,9 @@ final class FileDirectory {
             throws IOException {
         for (int index = 1; index < boundaries.length; index++) {
             String name = HistoryFile.createName(extension, boundaries[index - 1], boundaries[index]);
+            if (extension.equals(IndexRun.EXTENSION) && Files.notExists(source.resolve(name))) {
+                name = HistoryFile.createName(IndexRun.VERSION_1_EXTENSION, boundaries[index - 1], boundaries[index]);
+            }
             Path path = Files.createLink(directory.resolve(name), source.resolve(name));
             files.add(open(path, boundaries[index - 1], boundaries[index], constructor));
         }

@@ -130,6 +130,15 @@ final class FileOutput implements AutoCloseable {
             return writer;
         }
 
+        void write(ByteWriter content) throws IOException {
+            getWriter().writeRaw(content.getArray(), 0, content.size());
+        }
+
+        /** Writes zeros up to the next multiple of 8. */
+        void padToLong() throws IOException {
+            getWriter().writeFixed(0, (int) -getPosition() & (Long.BYTES - 1));
+        }
+
         void writeLong(long value) throws IOException {
             getWriter().writeFixedLong(value);
         }

@@ -10,8 +10,8 @@ package dev.untaint.history;
 interface FrameSource extends OffsetRange {
     int MAX_HEADER_BYTES = 17;
 
-    /** Loads the cache lines of an inclusive range of at most 128 bytes. The result has no meaning. */
-    int touchBytes(long firstOffset, long lastOffset);
+    /** Starts reading a range from the disk. It may extend beyond the end offset. */
+    void prefetch(long fromOffset, long toOffset);
 
     void copyTo(long offset, byte[] target, int targetOffset, int length);
 }

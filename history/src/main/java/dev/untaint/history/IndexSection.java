@@ -1,7 +1,5 @@
 package dev.untaint.history;
 
-import java.util.Arrays;
-
 /** Searches one index of a run, which has the layout of {@link SectionHeader}. Thread-safe. */
 final class IndexSection {
     private final MappedFile file;
@@ -63,65 +61,6 @@ final class IndexSection {
             }
         }
         return false;
-    }
-
-    /**
-     * Passes the postings of the sorted {@code keys} to {@code lookup}. It first finds and prefetches the blocks of
-     * many keys, so that their cache misses overlap, and then decodes each of those blocks once.
-     */
-    void findPostings(long[] keys, Lookup lookup) {
-        int maxIndex = Arrays.binarySearch(keys, header.maxKey());
-        int toIndex = maxIndex < 0 ? ~maxIndex : maxIndex + 1;
-        int minIndex = Arrays.binarySearch(keys, header.minKey());
-        int[] blocks = lookup.blocks;
-        for (int start = minIndex < 0 ? ~minIndex : minIndex; start < toIndex; start += blocks.length) {
-            int count = Math.min(blocks.length, toIndex - start);
-            prefetchBlocks(keys, start, count, lookup);
-            joinBlocks(keys, start, count, lookup);
-        }
-    }
-
-    /** Finds the first block of each of some keys, stores it in {@code lookup.blocks} and loads both of its ends. */
-    private void prefetchBlocks(long[] keys, int start, int count, Lookup lookup) {
-        int[] blocks = lookup.blocks;
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            long position = getSlotPosition(keys[start + index]);
-            sum += file.touchBytes(position, position);
-        }
-        for (int index = 0; index < count; index++) {
-            blocks[index] = file.getInt(getSlotPosition(keys[start + index]));
-        }
-        for (int index = 0; index < count; index++) {
-            sum += file.touchBytes(
-                    getEntryPosition(Math.max(0, blocks[index] - 1)),
-                    getEntryPosition(Math.min(blockCount, blocks[index] + 2)));
-        }
-        for (int index = 0; index < count; index++) {
-            blocks[index] = findBlock(lookup.cursor, keys[start + index], 0);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += file.touchBytes(getBlockPosition(blocks[index]), getBlockPosition(blocks[index] + 1) - 1);
-        }
-        lookup.touchedSum += sum;
-    }
-
-    private void joinBlocks(long[] keys, int start, int count, Lookup lookup) {
-        BlockCursor cursor = lookup.cursor;
-        boolean more = true;
-        for (int index = 0; index < count && more; index++) {
-            long key = keys[start + index];
-            if (index == 0 || lookup.blocks[index] > cursor.getBlock()) {
-                cursor.reset(this, lookup.blocks[index]);
-                more = cursor.next();
-            }
-            lookup.key = key;
-            for (; more && cursor.getKey() <= key; more = cursor.next()) {
-                if (cursor.getKey() == key) {
-                    lookup.addPosting(cursor.getPosting());
-                }
-            }
-        }
     }
 
     /** Returns the last block that starts before ({@code key}, {@code minPosting}), or else the first block. */

@@ -55,6 +55,11 @@ enum IndexType {
         return hashed;
     }
 
+    /** Returns whether a run that has timelines answers from those, and leaves this index empty. */
+    boolean isInTimelines() {
+        return this == FIELD || this == KEY_SCAN;
+    }
+
     long getKey(long term) {
         if (this == FIELD) {
             return term & ((1L << HASH_BITS) - 1);

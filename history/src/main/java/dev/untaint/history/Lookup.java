@@ -1,6 +1,9 @@
 package dev.untaint.history;
 
-import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.history.CounterSummary;
+import dev.untaint.core.history.SummaryConsumer;
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.FieldEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -8,37 +11,59 @@ import org.jspecify.annotations.Nullable;
 final class Lookup {
     final BlockCursor cursor = new BlockCursor();
     final LongArrayList postingBuffer = new LongArrayList();
-
-    final int[] blocks = new int[HistoryReader.PREFETCH_COUNT];
-
-    /** The sum of the bytes that were loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
-    int touchedSum;
+    /** The offsets of the events in the result that only their records have. */
+    final LongArrayList largeEventOffsets = new LongArrayList();
 
     IndexType type = IndexType.REQUEST;
+    long term;
     long key;
+    /** Moves past each result, so that a lookup can resume after its file was replaced. */
     long fromOffset;
+
     long toOffset;
 
+    private @Nullable TimelineReader timelineReader;
     private LongArrayList offsets = postingBuffer;
-    private @Nullable LongArrayList foundKeys;
+    private @Nullable SummaryConsumer consumer;
     private boolean writesOnly;
     private long maxSize;
 
-    void setResult(LongArrayList result, int maxCount, boolean skipsReads) {
-        offsets = result;
-        foundKeys = null;
-        maxSize = (long) result.size() + maxCount;
-        writesOnly = skipsReads;
+    TimelineReader getTimelineReader() {
+        if (timelineReader == null) {
+            timelineReader = new TimelineReader();
+        }
+        return timelineReader;
     }
 
-    /** Prepares a lookup of the writes of many keys. {@code keys} gets the key of each offset in {@code result}. */
-    void setBatchResult(LongArrayList result, LongArrayList keys) {
-        setResult(result, Integer.MAX_VALUE, true);
-        foundKeys = keys;
+    void setResult(LongArrayList result, int maxCount, boolean skipsReads, @Nullable SummaryConsumer summaryConsumer) {
+        offsets = result;
+        consumer = summaryConsumer;
+        maxSize = (long) result.size() + maxCount;
+        writesOnly = skipsReads;
+        largeEventOffsets.clear();
     }
 
     boolean isFull() {
         return offsets.size() >= maxSize;
+    }
+
+    boolean acceptsSummaries() {
+        return consumer != null;
+    }
+
+    /** Returns whether the summary is accepted in place of its events. */
+    boolean addSummary(ByteSlice summarizedKey, ByteSlice field, CounterSummary summary) {
+        boolean accepted = consumer != null && consumer.acceptSummary(summarizedKey, field, summary);
+        fromOffset = accepted ? summary.getLastOffset() + 1 : fromOffset;
+        return accepted;
+    }
+
+    /** Like {@link #addPosting}. */
+    boolean addEvent(FieldEvent event) {
+        if (event.opCount == 0) {
+            largeEventOffsets.add(event.offset);
+        }
+        return addPosting((event.offset << 1) | (event.recordWrites ? 1 : 0));
     }
 
     /** Takes the key's next posting, and returns whether later ones are needed. */
@@ -49,9 +74,7 @@ final class Lookup {
         }
         if (offset >= fromOffset && (!writesOnly || (posting & 1) != 0)) {
             offsets.add(offset);
-            if (foundKeys != null) {
-                foundKeys.add(key);
-            }
+            fromOffset = offset + 1;
         }
         return !isFull();
     }

@@ -30,6 +30,7 @@ final class MappedFile implements AutoCloseable {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final ValueLayout.OfInt CHECKSUM = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final int ACCESSES_PER_CLOCK_READ = 32;
 
     private final Path path;
     private final BlockLayout layout;
@@ -39,6 +40,7 @@ final class MappedFile implements AutoCloseable {
     private final long firstBlockId;
     private final Arena arena;
     private final MemorySegment mapping;
+    private final Readahead readahead;
     private final FileRepairer repairer;
     private final Consumer<Throwable> failureListener;
 
@@ -68,6 +70,7 @@ final class MappedFile implements AutoCloseable {
         firstBlockId = BlockCache.reserveBlockIds(layout.countBlocks(bodyBytes));
         arena = Arena.ofShared();
         mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, footerPosition + BlockLayout.FOOTER_BYTES, arena);
+        readahead = new Readahead(mapping);
     }
 
     /** Verifies the footer only, and throws {@link CorruptHistoryException} if it is invalid. */
@@ -109,21 +112,14 @@ final class MappedFile implements AutoCloseable {
         return (int) INT.get(cache.bytes, findCachedByte(cache, position));
     }
 
-    /** Loads the cache lines of the blocks of two nearby positions. The result is not verified, and has no meaning. */
-    int touchBytes(long firstPosition, long lastPosition) {
-        if (layout.version() != CURRENT.version()) {
-            return 0;
+    /** Starts reading the body from {@code position} to {@code limit} from the disk, without waiting for it. */
+    void prefetch(long position, long limit) {
+        if (position < limit) {
+            countAccess(caches.get());
+            readahead.requestRange(
+                    layout.getBlockPosition(position >>> layout.blockShift()),
+                    layout.getBlockPosition(layout.countBlocks(limit)));
         }
-        // A constant layout and few loads let the processor overlap the cache misses of many calls.
-        long start = CURRENT.getBlockPosition(firstPosition >>> CURRENT.blockShift());
-        long limit = CURRENT.getBlockPosition((lastPosition >>> CURRENT.blockShift()) + 1);
-        long end = Math.min(limit, mapping.byteSize()) - 1;
-        long step = (end - start) >> 2;
-        return mapping.get(ValueLayout.JAVA_BYTE, start)
-                + mapping.get(ValueLayout.JAVA_BYTE, start + step)
-                + mapping.get(ValueLayout.JAVA_BYTE, start + 2 * step)
-                + mapping.get(ValueLayout.JAVA_BYTE, end - step)
-                + mapping.get(ValueLayout.JAVA_BYTE, end);
     }
 
     void copyTo(long position, byte[] target, int targetOffset, int length) {
@@ -176,7 +172,16 @@ final class MappedFile implements AutoCloseable {
         return (slot << layout.blockShift()) + layout.getBlockOffset(position);
     }
 
+    /** Reading the clock at every access would cost as much as verifying a block. */
+    private void countAccess(BlockCache cache) {
+        if (cache.accessCount++ % ACCESSES_PER_CLOCK_READ == 0) {
+            Readahead.updatePeriod();
+        }
+    }
+
     private void loadBlock(BlockCache cache, int slot, long block) {
+        countAccess(cache);
+        readahead.recordAccess(layout.getBlockPosition(block));
         // The usual case has constant arguments, for which the compiler shortens the copy and the checksum.
         if (layout.version() == CURRENT.version() && block < bodyBytes >>> CURRENT.blockShift()) {
             copyAndVerify(cache, slot, block, CURRENT, CURRENT.getBlockBytes());

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * The newest frames and their postings, in arrays of a fixed capacity. The owner thread appends, and any thread reads
@@ -94,11 +95,7 @@ final class MemTable implements FrameSource, PostingSource {
     }
 
     @Override
-    public int touchBytes(long firstOffset, long lastOffset) {
-        int first = (int) (firstOffset - startOffset);
-        int last = (int) (lastOffset - startOffset);
-        return frames[first] + frames[(first + last) >>> 1] + frames[last];
-    }
+    public void prefetch(long fromOffset, long toOffset) {}
 
     @Override
     public void copyTo(long offset, byte[] target, int targetOffset, int length) {
@@ -130,14 +127,6 @@ final class MemTable implements FrameSource, PostingSource {
     }
 
     @Override
-    public void findRequestWrites(long[] requestIds, Lookup lookup) {
-        for (long requestId : requestIds) {
-            lookup.key = requestId;
-            findPostings(lookup);
-        }
-    }
-
-    @Override
     public long findFirstOffset(long tick) {
         long offset = NOT_FOUND;
         for (int entry = getNewestEntry(IndexType.TIME, tick); entry >= 0; entry = getPreviousEntry(entry)) {
@@ -146,6 +135,11 @@ final class MemTable implements FrameSource, PostingSource {
             }
         }
         return offset;
+    }
+
+    /** Requires a frozen table. */
+    FrameColumns createColumns(IntToLongFunction serviceHashes) {
+        return new FrameColumns(frames, frameBytes, startOffset, serviceHashes);
     }
 
     /** Other threads than the owner may call this only once the table is frozen. */

@@ -41,6 +41,20 @@ record MergePolicy(double minGrowth, long maxBytes) {
                 }
             }
         }
-        return best;
+        return best.isEmpty() ? best : addSmallPredecessors(files, best, isMergeable, Math.min(maxBytes, limitBytes));
+    }
+
+    /** No smallest merge would ever include a small file before larger ones, so such files would accumulate. */
+    private static <T extends HistoryFile> List<T> addSmallPredecessors(
+            List<T> files, List<T> inputs, Predicate<HistoryFile> isMergeable, long limitBytes) {
+        int first = files.indexOf(inputs.getFirst());
+        int end = first + inputs.size();
+        long maxSumBytes = Math.min(limitBytes, sumBytes(inputs) * 3 / 2);
+        while (first > Math.max(0, end - MAX_INPUT_COUNT)
+                && isMergeable.test(files.get(first - 1))
+                && sumBytes(files.subList(first - 1, end)) <= maxSumBytes) {
+            first--;
+        }
+        return files.subList(first, end);
     }
 }

@@ -27,19 +27,34 @@ final class Merger {
         return mergedRuns || mergedData;
     }
 
+    /** Returns whether a merge is running, or could start. */
+    boolean hasWork() throws IOException {
+        return !selectInputs(IndexRun.class, MergePolicy.INDEX, Long.MAX_VALUE).isEmpty()
+                || !selectInputs(DataFile.class, MergePolicy.DATA, Long.MAX_VALUE)
+                        .isEmpty()
+                || catalog.hasClaimedFiles();
+    }
+
     private IndexRun mergeRuns(List<IndexRun> runs) throws IOException {
-        return directory.createIndexRun(
-                runs,
-                type -> MergingCursor.merge(
-                        runs.stream().map(run -> run.getSection(type)).toList()));
+        return directory.createIndexRun(runs, MergingCursor.mergeRuns(runs), MergedColumns.of(runs));
+    }
+
+    private <T extends HistoryFile> List<T> selectInputs(Class<T> type, MergePolicy policy, long limitBytes)
+            throws IOException {
+        List<T> inputs = policy.selectInputs(catalog.getVersion().getFiles(type), this::isMergeable, limitBytes);
+        boolean fits =
+                inputs.isEmpty() || MergePolicy.sumBytes(inputs) <= directory.getUsableBytes() / FREE_SPACE_DIVISOR;
+        return fits ? inputs : List.of();
+    }
+
+    private boolean isMergeable(HistoryFile file) {
+        return catalog.isMergeable(file) && !(file instanceof IndexRun run && run.getColumns() == null);
     }
 
     private <T extends HistoryFile> boolean merge(Class<T> type, MergePolicy policy, long limitBytes, Merge<T> merge)
             throws IOException {
-        List<T> inputs = policy.selectInputs(catalog.getVersion().getFiles(type), catalog::isMergeable, limitBytes);
-        if (inputs.isEmpty()
-                || MergePolicy.sumBytes(inputs) > directory.getUsableBytes() / FREE_SPACE_DIVISOR
-                || !catalog.claimFiles(inputs)) {
+        List<T> inputs = selectInputs(type, policy, limitBytes);
+        if (inputs.isEmpty() || !catalog.claimFiles(inputs)) {
             return false;
         }
         try {

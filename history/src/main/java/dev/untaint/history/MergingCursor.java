@@ -1,6 +1,7 @@
 package dev.untaint.history;
 
 import java.util.List;
+import java.util.function.Function;
 
 /** Merges one index of consecutive runs. Postings of equal keys keep the order of the runs. */
 final class MergingCursor implements PostingCursor {
@@ -23,7 +24,25 @@ final class MergingCursor implements PostingCursor {
         }
     }
 
-    static SortedPostings merge(List<IndexSection> sections) {
+    /** Returns the merged postings of each index of consecutive {@code runs}. */
+    static Function<IndexType, SortedPostings> mergeRuns(List<IndexRun> runs) {
+        return type -> merge(runs.stream().map(run -> run.getSection(type)).toList());
+    }
+
+    /** Returns the index of the first minimum among {@code count} keys. */
+    static int findSmallest(long[] keys, int count) {
+        // The comparisons are unpredictable, so they use a flat array, in which they can become conditional moves.
+        int smallest = 0;
+        long smallestKey = keys[0];
+        for (int index = 1; index < count; index++) {
+            long candidate = keys[index];
+            smallest = candidate < smallestKey ? index : smallest;
+            smallestKey = Math.min(candidate, smallestKey);
+        }
+        return smallest;
+    }
+
+    private static SortedPostings merge(List<IndexSection> sections) {
         List<SectionHeader> headers =
                 sections.stream().map(IndexSection::getHeader).toList();
         return new SortedPostings(
@@ -39,16 +58,9 @@ final class MergingCursor implements PostingCursor {
         if (cursorCount == 0) {
             return false;
         }
-        // The comparisons are unpredictable, so they use a flat array, in which they can become conditional moves.
-        int smallest = 0;
-        long smallestKey = nextKeys[0];
-        for (int index = 1; index < cursorCount; index++) {
-            long candidate = nextKeys[index];
-            smallest = candidate < smallestKey ? index : smallest;
-            smallestKey = Math.min(candidate, smallestKey);
-        }
+        int smallest = findSmallest(nextKeys, cursorCount);
         BlockCursor cursor = cursors[smallest];
-        key = smallestKey;
+        key = nextKeys[smallest];
         posting = cursor.getPosting();
         if (cursor.next()) {
             nextKeys[smallest] = cursor.getKey();

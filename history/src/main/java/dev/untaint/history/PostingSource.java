@@ -7,9 +7,6 @@ interface PostingSource extends OffsetRange {
     /** Passes the postings of the lookup's key to it, in increasing order. */
     void findPostings(Lookup lookup);
 
-    /** Like {@link #findPostings} for each of the sorted {@code requestIds}, which it sets as the lookup's key. */
-    void findRequestWrites(long[] requestIds, Lookup lookup);
-
     /** Returns the offset of the first record whose time tick is at least {@code tick}, or {@link #NOT_FOUND}. */
     long findFirstOffset(long tick);
 }

@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import dev.untaint.core.history.RecordIndexer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -17,13 +18,21 @@ final class Sealer implements AutoCloseable {
 
     private final Catalog catalog;
     private final FileDirectory directory;
+    private final @Nullable RecordIndexer indexer;
     private final long maxMemTableBytes;
     private final Worker worker;
     private volatile @Nullable String failure;
 
-    Sealer(Catalog catalog, FileDirectory directory, int maxMemTableBytes, Consumer<Throwable> failureListener) {
+    /** Without an {@code indexer}, the columns stay empty. */
+    Sealer(
+            Catalog catalog,
+            FileDirectory directory,
+            @Nullable RecordIndexer indexer,
+            int maxMemTableBytes,
+            Consumer<Throwable> failureListener) {
         this.catalog = catalog;
         this.directory = directory;
+        this.indexer = indexer;
         this.maxMemTableBytes = maxMemTableBytes;
         this.worker = new Worker("history-sealer", this::sealOldest, failureListener);
     }
@@ -94,7 +103,10 @@ final class Sealer implements AutoCloseable {
     private void seal(MemTable table) throws IOException {
         DataFile dataFile = directory.createDataFile(List.of(table));
         try {
-            catalog.addSealedFiles(dataFile, directory.createIndexRun(List.of(table), new PostingSorter(table)::sort));
+            Columns.Input columns =
+                    indexer == null ? MergedColumns.of(List.of()) : table.createColumns(indexer::getServiceHash);
+            catalog.addSealedFiles(
+                    dataFile, directory.createIndexRun(List.of(table), new PostingSorter(table)::sort, columns));
         } catch (IOException | RuntimeException error) {
             FileDirectory.delete(dataFile);
             throw error;

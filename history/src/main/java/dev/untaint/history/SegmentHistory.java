@@ -36,12 +36,16 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     /** Larger merges run on another thread, so that new runs do not accumulate behind them. */
     private static final long SMALL_MERGE_BYTES = 256 << 20;
 
+    private static final long SETTLE_POLL_MILLIS = 5;
+
     private final Catalog catalog;
     private final BaseStore base;
     private final Snapshotter snapshotter;
     private final Sealer sealer;
     private final Appender appender;
     private final Fetcher fetcher;
+    private final Merger merger;
+    private final RunUpgrader upgrader;
     private final List<Worker> workers;
     private boolean closed;
 
@@ -56,17 +60,21 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
             Consumer<Throwable> failureListener) {
         this.catalog = catalog;
         this.base = base;
-        this.sealer = new Sealer(catalog, directory, options.maxMemTableBytes(), failureListener);
+        this.sealer = new Sealer(catalog, directory, indexer, options.maxMemTableBytes(), failureListener);
         this.appender = new Appender(catalog, sealer, indexer, options.maxMemTableBytes(), maxTick);
         this.snapshotter = new Snapshotter(catalog, snapshots, options.maxMemTableBytes() / 2);
         Expirer expirer = new Expirer(catalog, base, snapshots, options.foldPause());
-        Merger merger = new Merger(catalog, directory);
+        this.merger = new Merger(catalog, directory);
+        this.upgrader = new RunUpgrader(catalog, directory, indexer, options.maxMemTableBytes());
         Scrubber scrubber = new Scrubber(catalog, List.of(base, snapshots));
         this.fetcher = new Fetcher(catalog, base, snapshotter, expirer);
         this.workers = List.of(
                 new Worker("history-snapshotter", snapshotter::foldDueRecords, failureListener),
                 new Worker("history-merger", () -> merger.mergeFiles(SMALL_MERGE_BYTES), failureListener),
-                new Worker("history-large-merger", () -> merger.mergeFiles(Long.MAX_VALUE), failureListener),
+                new Worker(
+                        "history-large-merger",
+                        () -> merger.mergeFiles(Long.MAX_VALUE) || upgrader.upgradeNextRun(),
+                        failureListener),
                 new Worker(
                         "history-maintenance",
                         () -> {
@@ -173,6 +181,21 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         while (folded) {
             folded = snapshotter.foldDueRecords();
         }
+    }
+
+    /** Starts adding columns to the runs of earlier releases. Call it once all copied streams are registered. */
+    public void startUpgrade() {
+        upgrader.enable();
+    }
+
+    /** Returns once no seal, merge or snapshot is pending. It is for tools that write a history and then measure it. */
+    public void waitUntilSettled() throws IOException, InterruptedException {
+        awaitSnapshots();
+        Version version;
+        do {
+            version = catalog.getVersion();
+            Thread.sleep(SETTLE_POLL_MILLIS);
+        } while (version.getMemTables().size() > 1 || merger.hasWork() || !version.equals(catalog.getVersion()));
     }
 
     /** Returns why new appends should be refused: the disk lags or fails. It returns to null by itself. */

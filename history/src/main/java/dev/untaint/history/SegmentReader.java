@@ -1,33 +1,38 @@
 package dev.untaint.history;
 
 import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
+import dev.untaint.core.history.SummaryConsumer;
+import dev.untaint.core.history.WriteCursor;
+import dev.untaint.core.record.FieldEvent;
 import dev.untaint.core.record.RecordView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the frames and postings of a {@link Catalog} without locks. One thread uses it at a time. */
 final class SegmentReader implements HistoryReader {
     /** Most frames fit. */
-    private static final int PREFETCH_BYTES = 128;
+    private static final int PREFETCH_BYTES = 256;
 
     /** A fold reads a record once for each of its fields, so frames above this size are cached. */
     private static final int MAX_UNCACHED_FRAME_BYTES = 64 << 10;
 
+    private static final int MAX_PREFETCHED_PROBES = 4_096;
     private static final int MAX_CACHED_FRAME_COUNT = 8;
     private static final long MAX_CACHED_BYTES = 32 << 20;
 
     private final Catalog catalog;
     private final Lookup lookup = new Lookup();
-    private final @Nullable FrameSource[] prefetchSources = new FrameSource[PREFETCH_COUNT];
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
-    private byte[] buffer = new byte[4 * PREFETCH_BYTES];
+    private byte[] buffer = new byte[2 * PREFETCH_BYTES];
     /** The loaded frame: {@link #buffer}, or one of {@link #largeFrames}. */
     private byte[] frame = buffer;
 
@@ -50,13 +55,8 @@ final class SegmentReader implements HistoryReader {
             long toOffset,
             int maxCount,
             LongArrayList offsets) {
-        lookup.setResult(offsets, maxCount, writesOnly);
-        runLookup(
-                IndexType.get(index.ordinal()),
-                term,
-                Math.max(fromOffset, catalog.getStartOffset()),
-                toOffset,
-                offsets);
+        lookup.setResult(offsets, maxCount, writesOnly, null);
+        runLookup(IndexType.get(index.ordinal()), term, Math.max(fromOffset, catalog.getStartOffset()), toOffset);
     }
 
     @Override
@@ -69,62 +69,103 @@ final class SegmentReader implements HistoryReader {
     }
 
     @Override
-    public void findRequestWrites(
-            long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
-        lookup.setBatchResult(offsets, foundIds);
-        lookup.type = IndexType.REQUEST;
-        lookup.fromOffset = Math.max(fromOffset, catalog.getStartOffset());
-        lookup.toOffset = Math.min(toOffset, catalog.getEndOffset());
-        int initialOffsetCount = offsets.size();
-        int initialIdCount = foundIds.size();
-        while (true) {
+    public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+        return new SegmentWriteCursor(catalog, this, requestIds, fromOffset, toOffset);
+    }
+
+    @Override
+    public void summarizeField(
+            long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
+        lookup.setResult(offsets, maxCount, false, consumer);
+        runLookup(IndexType.FIELD, term, Math.max(fromOffset, catalog.getStartOffset()), toOffset);
+    }
+
+    @Override
+    public long findLastWrite(long term, byte[] field, long fromOffset, long toOffset) {
+        long endOffset = Math.min(toOffset, catalog.getEndOffset());
+        for (long firstOffset; (firstOffset = Math.max(fromOffset, catalog.getStartOffset())) < endOffset; ) {
             Version version = catalog.getVersion();
+            PostingSource source = version.findPostingSource(endOffset - 1);
+            Columns columns = source instanceof IndexRun run ? run.getColumns() : null;
+            long startOffset = Math.clamp(source.getStartOffset(), firstOffset, endOffset);
             try {
-                version.findRequestWrites(requestIds, lookup);
-                return;
+                long offset = columns == null
+                        ? HistoryReader.super.findLastWrite(term, field, startOffset, endOffset)
+                        : lookup.getTimelineReader().findLastWrite(columns, term, endOffset);
+                if (offset >= firstOffset) {
+                    return offset;
+                }
+                endOffset = startOffset;
             } catch (IllegalStateException error) {
                 catalog.requireNewVersion(version, error);
-                offsets.size(initialOffsetCount);
-                foundIds.size(initialIdCount);
+            }
+        }
+        return NONE;
+    }
+
+    @Override
+    public @Nullable RecordView readEvent(long term, long offset) {
+        FieldEvent event = offset < catalog.getStartOffset() ? null : findEvent(term, offset);
+        if (event == null || event.opCount == 0) {
+            return read(offset);
+        }
+        shardId = event.streamId;
+        position = event.position;
+        return view.wrapEvent(event);
+    }
+
+    private @Nullable FieldEvent findEvent(long term, long offset) {
+        while (true) {
+            Version version = catalog.getVersion();
+            IndexRun run = version.findIndexRun(offset);
+            Columns columns = run == null ? null : run.getColumns();
+            try {
+                return columns == null ? null : lookup.getTimelineReader().findEvent(columns, term, offset);
+            } catch (IllegalStateException error) {
+                catalog.requireNewVersion(version, error);
             }
         }
     }
 
     @Override
-    public void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {
+    public void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {
         Version version = catalog.getVersion();
+        List<IndexRun> runs = version.getIndexRuns();
+        TimelinePrefetcher prefetcher = new TimelinePrefetcher(summarizes);
         try {
-            for (int start = fromIndex; start < toIndex; start += PREFETCH_COUNT) {
-                touchFrames(version, offsets.elements(), start, Math.min(PREFETCH_COUNT, toIndex - start));
+            for (int index = 0; index < terms.size(); index++) {
+                long fromOffset = fromOffsets.getLong(index);
+                for (int run = runs.size() - 1; run >= 0 && runs.get(run).getEndOffset() > fromOffset; run--) {
+                    Columns columns = runs.get(run).getColumns();
+                    if (columns != null) {
+                        prefetcher.addLookup(columns, terms.getLong(index), fromOffset);
+                    }
+                }
+                if (prefetcher.getProbeCount() >= MAX_PREFETCHED_PROBES || index == terms.size() - 1) {
+                    prefetcher.runStages();
+                }
             }
         } catch (IllegalStateException error) {
             catalog.requireNewVersion(version, error);
         }
     }
 
-    /** Java has no prefetch instruction, so the last loop is short enough for the processor to overlap its loads. */
-    private void touchFrames(Version version, long[] offsets, int start, int count) {
-        for (int index = 0; index < count; index++) {
-            prefetchSources[index] = version.findFrameSource(offsets[start + index]);
-        }
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            FrameSource source = prefetchSources[index];
-            long offset = offsets[start + index];
-            if (source != null && offset + PREFETCH_BYTES <= source.getEndOffset()) {
-                sum += source.touchBytes(offset, offset + PREFETCH_BYTES - 1);
+    @Override
+    public void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {
+        for (int index = fromIndex; index < toIndex; index++) {
+            long offset = offsets.getLong(index);
+            FrameSource source = catalog.getVersion().findFrameSource(offset);
+            if (source != null) {
+                source.prefetch(offset, offset + PREFETCH_BYTES);
             }
         }
-        lookup.touchedSum += sum;
-        // An idle reader must not keep a sealed memtable in the heap.
-        Arrays.fill(prefetchSources, 0, count, null);
     }
 
     /** Replaces the content of {@code offsets}, with expired records too unless they have been deleted. */
     void findStoredOffsets(IndexType type, long term, long fromOffset, int maxCount, LongArrayList offsets) {
         offsets.clear();
-        lookup.setResult(offsets, maxCount, false);
-        runLookup(type, term, fromOffset, Long.MAX_VALUE, offsets);
+        lookup.setResult(offsets, maxCount, false, null);
+        runLookup(type, term, fromOffset, Long.MAX_VALUE);
     }
 
     @Override
@@ -177,6 +218,10 @@ final class SegmentReader implements HistoryReader {
         return view.wrap(frame, header.getPosition(), recordLength);
     }
 
+    void writeFrame(ByteWriter writer) {
+        writer.writeRaw(frame, 0, getFrameBytes());
+    }
+
     byte[] copyRecord() {
         return Arrays.copyOfRange(frame, header.getPosition(), getFrameBytes());
     }
@@ -203,20 +248,20 @@ final class SegmentReader implements HistoryReader {
         return boundaries.isEmpty() ? Long.MAX_VALUE : boundaries.getLong(0);
     }
 
-    private void runLookup(IndexType type, long term, long fromOffset, long toOffset, LongArrayList offsets) {
+    private void runLookup(IndexType type, long term, long fromOffset, long toOffset) {
         lookup.type = type;
+        lookup.term = term;
         lookup.key = type.getKey(term);
         lookup.fromOffset = fromOffset;
         lookup.toOffset = Math.min(toOffset, catalog.getEndOffset());
-        int initialSize = offsets.size();
         while (fromOffset < lookup.toOffset) {
             Version version = catalog.getVersion();
             try {
                 version.findPostings(lookup);
+                prefetch(lookup.largeEventOffsets, 0, lookup.largeEventOffsets.size());
                 return;
             } catch (IllegalStateException error) {
                 catalog.requireNewVersion(version, error);
-                offsets.size(initialSize);
             }
         }
     }

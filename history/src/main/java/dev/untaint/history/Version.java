@@ -108,10 +108,14 @@ final class Version {
         }
     }
 
-    void findRequestWrites(long[] requestIds, Lookup lookup) {
-        for (int index = findRange(postingOffsets, lookup.fromOffset); needsSource(index, lookup); index++) {
-            postingSources[index].findRequestWrites(requestIds, lookup);
-        }
+    /** Returns the source that has {@code offset}, or the first if that has been deleted. */
+    PostingSource findPostingSource(long offset) {
+        return postingSources[findRange(postingOffsets, offset)];
+    }
+
+    /** Returns the run that has {@code offset}, or null if that is unsealed or deleted. */
+    @Nullable IndexRun findIndexRun(long offset) {
+        return offset >= postingOffsets[0] && findPostingSource(offset) instanceof IndexRun run ? run : null;
     }
 
     private boolean needsSource(int index, Lookup lookup) {

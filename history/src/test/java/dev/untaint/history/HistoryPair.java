@@ -10,6 +10,8 @@ import dev.untaint.core.history.Index;
 import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.history.RecordIndexer;
 import dev.untaint.core.history.StreamPage;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
@@ -175,6 +177,8 @@ final class HistoryPair implements AutoCloseable {
                     .isEqualTo(offsets.getLong((int) model.findFirstOffset(timeMillis)));
             assertEqualLookups();
         }
+        assertEqualTimelines("ledger", "hot", "field-1", 0, Long.MAX_VALUE);
+        assertEqualTimelines("order", "vendeur-é-7", "field-2", 0, Long.MAX_VALUE);
         assertEqualRequestWrites(0, Long.MAX_VALUE, 1);
         assertEqualRequestWrites(0, Long.MAX_VALUE, 30);
         assertEqualRequestWrites(random.nextLong(offsets.topLong() + 1), random.nextLong(offsets.topLong() + 1), 3);
@@ -191,28 +195,22 @@ final class HistoryPair implements AutoCloseable {
             }
             return true;
         });
-        HistoryReader reader = actual.createReader();
-        LongArrayList found = new LongArrayList();
-        LongArrayList foundIds = new LongArrayList();
-        reader.findRequestWrites(requestIds.toLongArray(), from, to, found, foundIds);
-        reader.prefetch(found, 0, found.size());
-        LongArrayList expected = new LongArrayList();
-        LongArrayList expectedIds = new LongArrayList();
-        model.createReader()
-                .findRequestWrites(
-                        requestIds.toLongArray(), toModelOffset(from), toModelOffset(to), expected, expectedIds);
-        expected.replaceAll((long offset) -> offsets.getLong((int) offset));
-        assertThat(groupOffsetsById(found, foundIds)).isEqualTo(groupOffsetsById(expected, expectedIds));
+        WriteCursor found = actual.createReader().findWrites(requestIds.toLongArray(), from, to);
+        WriteCursor expected =
+                model.createReader().findWrites(requestIds.toLongArray(), toModelOffset(from), toModelOffset(to));
+        assertThat(ColumnAnswers.listRows(found, offset -> offset))
+                .isEqualTo(ColumnAnswers.listRows(expected, offset -> offsets.getLong((int) offset)));
     }
 
-    private static Map<Long, List<Long>> groupOffsetsById(LongArrayList foundOffsets, LongArrayList foundIds) {
-        Map<Long, List<Long>> offsetsById = new TreeMap<>();
-        for (int index = 0; index < foundOffsets.size(); index++) {
-            offsetsById
-                    .computeIfAbsent(foundIds.getLong(index), _ -> new ArrayList<>())
-                    .add(foundOffsets.getLong(index));
-        }
-        return offsetsById;
+    /** Compares the events and the summary of a field in a range of offsets. */
+    void assertEqualTimelines(String service, String key, String field, long from, long to) {
+        long term = Terms.ofField(service, key, field);
+        long modelFrom = toModelOffset(from);
+        long modelTo = toModelOffset(to);
+        assertThat(ColumnAnswers.listEvents(actual, term, field, from, to))
+                .isEqualTo(ColumnAnswers.listEvents(model, term, field, modelFrom, modelTo));
+        assertThat(ColumnAnswers.summarize(actual, term, field, from, to, true))
+                .isEqualTo(ColumnAnswers.summarize(actual, term, field, from, to, false));
     }
 
     void assertEqualStores() {

@@ -57,6 +57,11 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
+    public long findLastWrite(long term, byte[] field, long fromOffset, long toOffset) {
+        return delegate.findLastWrite(term, field, fromOffset, toOffset);
+    }
+
+    @Override
     public @Nullable RecordView readEvent(long term, long offset) {
         return delegate.readEvent(term, offset);
     }

@@ -11,6 +11,9 @@ public interface HistoryReader {
     /** The number of records that are read from the disk at once. */
     int PREFETCH_COUNT = 64;
 
+    /** The result of a search that finds no offset. */
+    long NONE = -1;
+
     /**
      * Adds the first {@code maxCount} offsets of a term to {@code offsets}, in increasing order.
      *
@@ -78,6 +81,14 @@ public interface HistoryReader {
     default void summarizeField(
             long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
         findOffsets(Index.FIELD, term, false, fromOffset, toOffset, maxCount, offsets);
+    }
+
+    /**
+     * Returns the last offset in a range at which the field with {@code term} and the name {@code field} is written, or
+     * rarely a later one of a field with a colliding term, or {@link #NONE}.
+     */
+    default long findLastWrite(long term, byte[] field, long fromOffset, long toOffset) {
+        return FieldVersions.searchIndex(this, term, field, fromOffset, toOffset);
     }
 
     /**

@@ -37,7 +37,7 @@ public final class FieldSplitter {
     private int scanCount;
     private int nextIndex;
 
-    /** Sets the components of {@code event} that all events of {@code record} share, and moves the record's cursor. */
+    /** Sets the key, request id, epoch and type of {@code event} to those of {@code record}, and moves its cursor. */
     public void reset(RecordView record, ToLongFunction<ByteSlice> fieldTerms, long scanTerm, FieldEvent event) {
         bytes = record.getKey().getArray();
         count = 0;
@@ -47,10 +47,8 @@ public final class FieldSplitter {
         event.requestId = record.getRequestId();
         event.epoch = record.getEpoch();
         event.compensated = record.isCompensated();
-        event.recordWrites = record.isChildMarker();
         for (OpCursor op = record.rewindOps(); op.next(); ) {
             OpCursor.Kind kind = op.getKind();
-            event.recordWrites |= !kind.isRead();
             if (kind.hasField()) {
                 addOp(op, fieldTerms.applyAsLong(op.getField()), op.getField().getLength());
             } else if (kind == OpCursor.Kind.GET_ALL && scanCount++ == 0) {

@@ -1,0 +1,153 @@
+package dev.untaint.history;
+
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.RecordIndexer;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.FieldEvent;
+import dev.untaint.core.record.FieldSplitter;
+import dev.untaint.core.record.RecordTemplate;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.WriteProjection;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.function.IntToLongFunction;
+
+/** Derives the events and the rows of consecutive frames, and sorts them. Not thread-safe. */
+final class FrameColumns implements Columns.Input {
+    /** Larger rows are not copied into the write column, because every merge would rewrite them. */
+    private static final int MAX_ROW_BYTES = 2 << 10;
+
+    // The columns of a record.
+    private static final int OFFSET = 0;
+    private static final int REQUEST_ID = 1;
+    private static final int POSITION = 2;
+    private static final int STREAM_AND_EPOCH = 3;
+    private static final int KEY_RANGE = 4;
+    private static final int FLAGS = 5;
+    private static final int COMPENSATED = 1;
+    private static final int RECORD_WRITES = 2;
+
+    private final byte[] frames;
+    private final LongArrayList records = new LongArrayList();
+    /** What an event or a row has besides the columns of its record. */
+    private final ByteWriter payloads;
+
+    private final LongArrayList terms = new LongArrayList();
+    private final LongArrayList requestIds = new LongArrayList();
+    /** For each term, and each request id: the index in {@link #records}, and below it that in {@link #payloads}. */
+    private final LongArrayList events = new LongArrayList();
+
+    private final LongArrayList rows = new LongArrayList();
+
+    private final FieldSplitter splitter = new FieldSplitter();
+    private final FieldEvent event = new FieldEvent();
+    private final RecordTemplate projection = new RecordTemplate();
+
+    /** The first {@code length} bytes of {@code frames} are whole frames, from {@code startOffset}. */
+    FrameColumns(byte[] frames, int length, long startOffset, IntToLongFunction serviceHashes) {
+        this.frames = frames;
+        payloads = new ByteWriter(length / 2);
+        RecordView record = new RecordView();
+        for (ByteReader reader = new ByteReader(frames, 0, length); reader.hasRemaining(); ) {
+            event.offset = startOffset + reader.getPosition();
+            int recordLength = (int) reader.readUnsigned();
+            event.streamId = (int) reader.readUnsigned();
+            event.position = reader.readUnsigned();
+            record.wrap(frames, reader.getPosition(), recordLength);
+            reader.seek(reader.getPosition() + recordLength);
+            if (record.isStep() || record.isCompensated()) {
+                addRecord(record, Terms.ofKey(serviceHashes.applyAsLong(event.streamId), record.getKey()));
+            }
+        }
+    }
+
+    @Override
+    public void writeEvents(TimelineWriter writer) throws IOException {
+        RadixSort.sortByKey(terms.elements(), events.elements(), 0, terms.size());
+        ByteReader payload = new ByteReader(payloads.getArray());
+        long[] columns = records.elements();
+        for (int index = 0; index < terms.size(); index++) {
+            int base = getHigh(events.getLong(index));
+            payload.seek((int) events.getLong(index));
+            event.offset = columns[base + OFFSET];
+            event.requestId = columns[base + REQUEST_ID];
+            event.position = columns[base + POSITION];
+            event.streamId = getHigh(columns[base + STREAM_AND_EPOCH]);
+            event.epoch = (int) columns[base + STREAM_AND_EPOCH];
+            event.key.wrap(frames, getHigh(columns[base + KEY_RANGE]), (int) columns[base + KEY_RANGE]);
+            event.compensated = (columns[base + FLAGS] & COMPENSATED) != 0;
+            event.recordWrites = (columns[base + FLAGS] & RECORD_WRITES) != 0;
+            event.writesField = payload.readBoolean();
+            event.opCount = payload.readByte();
+            event.field.read(payload);
+            event.ops.read(payload);
+            writer.addEvent(terms.getLong(index), event);
+        }
+    }
+
+    @Override
+    public void writeRows(WriteColumnWriter writer) throws IOException {
+        RadixSort.sortByKey(requestIds.elements(), rows.elements(), 0, requestIds.size());
+        ByteReader payload = new ByteReader(payloads.getArray());
+        long[] columns = records.elements();
+        WriteRow row = new WriteRow();
+        for (int index = 0; index < requestIds.size(); index++) {
+            int base = getHigh(rows.getLong(index));
+            payload.seek((int) rows.getLong(index));
+            row.offset = columns[base + OFFSET];
+            row.requestId = columns[base + REQUEST_ID];
+            row.position = columns[base + POSITION];
+            row.streamId = getHigh(columns[base + STREAM_AND_EPOCH]);
+            row.template.read(payload);
+            row.values.read(payload);
+            writer.addRow(row);
+        }
+    }
+
+    private void addRecord(RecordView record, long keyTerm) {
+        int base = records.size();
+        splitter.reset(record, field -> Terms.ofField(keyTerm, field), Terms.ofKeyScans(keyTerm), event);
+        boolean hasRow = WriteProjection.hasRow(record);
+        if (!hasRow && !splitter.hasNext()) {
+            return;
+        }
+        records.add(event.offset);
+        records.add(event.requestId);
+        records.add(event.position);
+        records.add(pack(event.streamId, event.epoch));
+        records.add(pack(event.key.getOffset(), event.key.getLength()));
+        records.add((event.compensated ? COMPENSATED : 0) | (RecordIndexer.isWrite(record) ? RECORD_WRITES : 0));
+        while (splitter.hasNext()) {
+            terms.add(splitter.readNext(event));
+            events.add(pack(base, payloads.size()));
+            payloads.writeBoolean(event.writesField);
+            payloads.writeByte(event.opCount);
+            event.field.writeTo(payloads);
+            event.ops.writeTo(payloads);
+        }
+        if (hasRow) {
+            WriteProjection.projectStep(record, projection);
+            requestIds.add(event.requestId);
+            rows.add(pack(base, payloads.size()));
+            boolean fits =
+                    projection.getTemplate().size() + projection.getValues().size() <= MAX_ROW_BYTES;
+            addPayload(projection.getTemplate(), fits);
+            addPayload(projection.getValues(), fits);
+        }
+    }
+
+    private void addPayload(ByteWriter content, boolean fits) {
+        int length = fits ? content.size() : 0;
+        payloads.writeUnsigned(length);
+        payloads.writeRaw(content.getArray(), 0, length);
+    }
+
+    private static long pack(int high, int low) {
+        return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+    }
+
+    private static int getHigh(long packed) {
+        return (int) (packed >>> Integer.SIZE);
+    }
+}

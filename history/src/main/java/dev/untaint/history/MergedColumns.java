@@ -1,0 +1,139 @@
+package dev.untaint.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the columns of consecutive runs. Events and rows of equal keys keep the order of the runs. */
+record MergedColumns(List<Columns> inputs) implements Columns.Input {
+    static MergedColumns of(List<IndexRun> runs) {
+        return new MergedColumns(runs.stream()
+                .map(run -> Objects.requireNonNull(run.getColumns()))
+                .toList());
+    }
+
+    @Override
+    public void writeEvents(TimelineWriter writer) throws IOException {
+        merge(inputs.stream().map(columns -> new TimelineScan(columns, writer)).toArray(Scan[]::new));
+    }
+
+    @Override
+    public void writeRows(WriteColumnWriter writer) throws IOException {
+        merge(inputs.stream().map(columns -> new RowScan(columns, writer)).toArray(Scan[]::new));
+    }
+
+    private static void merge(Scan[] scans) throws IOException {
+        long[] keys = new long[scans.length];
+        int count = 0;
+        for (Scan scan : scans) {
+            if (scan.next()) {
+                keys[count] = scan.getKey();
+                scans[count++] = scan;
+            }
+        }
+        while (count > 0) {
+            int smallest = MergingCursor.findSmallest(keys, count);
+            scans[smallest].writeCurrent();
+            if (scans[smallest].next()) {
+                keys[smallest] = scans[smallest].getKey();
+            } else {
+                count--;
+                System.arraycopy(scans, smallest + 1, scans, smallest, count - smallest);
+                System.arraycopy(keys, smallest + 1, keys, smallest, count - smallest);
+            }
+        }
+    }
+
+    /** Iterates over the timelines or the rows of one run, in key order. It starts before the first. */
+    private interface Scan {
+        boolean next();
+
+        long getKey();
+
+        void writeCurrent() throws IOException;
+    }
+
+    private static final class TimelineScan implements Scan {
+        private final Columns columns;
+        private final TimelineWriter writer;
+        private final TimelineCursor cursor = new TimelineCursor();
+        private int nextPartition;
+        private long position;
+        private long limit;
+
+        TimelineScan(Columns columns, TimelineWriter writer) {
+            this.columns = columns;
+            this.writer = writer;
+        }
+
+        @Override
+        public boolean next() {
+            if (position == limit) {
+                if (nextPartition == columns.timelines.length) {
+                    return false;
+                }
+                TimelinePartition partition = columns.timelines[nextPartition++];
+                position = partition.position();
+                limit = position + partition.entryBytes();
+                columns.file.prefetch(position, limit);
+            }
+            cursor.openEntry(columns.file, position);
+            position = cursor.getEntryEndPosition();
+            return true;
+        }
+
+        @Override
+        public long getKey() {
+            return cursor.getTerm();
+        }
+
+        @Override
+        public void writeCurrent() throws IOException {
+            do {
+                while (cursor.chunk.next()) {
+                    writer.addEvent(cursor.getTerm(), cursor.chunk.event);
+                }
+            } while (cursor.nextChunk(0));
+        }
+    }
+
+    private static final class RowScan implements Scan {
+        private final Columns columns;
+        private final WriteColumnWriter writer;
+        private @Nullable RowCursor rows;
+        private int nextPartition;
+        private int nextBlock;
+
+        RowScan(Columns columns, WriteColumnWriter writer) {
+            this.columns = columns;
+            this.writer = writer;
+        }
+
+        @Override
+        public boolean next() {
+            while (rows == null || !rows.next()) {
+                if (rows == null || nextBlock == rows.partition.blockCount()) {
+                    if (nextPartition == columns.writes.length) {
+                        return false;
+                    }
+                    rows = new RowCursor(columns.file, columns.writes[nextPartition++]);
+                    columns.file.prefetch(rows.partition.position(), rows.partition.getEndPosition());
+                    nextBlock = 0;
+                }
+                rows.loadBlock(nextBlock++);
+            }
+            return true;
+        }
+
+        @Override
+        public long getKey() {
+            return Objects.requireNonNull(rows).row.requestId;
+        }
+
+        @Override
+        public void writeCurrent() throws IOException {
+            writer.addRow(Objects.requireNonNull(rows).completeRow());
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package dev.untaint.history;
+
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.WriteProjection;
+
+/** A row of the write column: a step as {@link WriteProjection} reduces it. A mutable flyweight. */
+final class WriteRow {
+    /** Empty if the row would be too large, so that only the record has the step. */
+    final ByteSlice template = new ByteSlice();
+
+    final ByteSlice values = new ByteSlice();
+
+    long requestId;
+    long offset;
+    int streamId;
+    long position;
+}
