@@ -3,7 +3,7 @@ seed: 1
 cluster:
   services: 70
   log_groups: 24
-  default_shards: 1
+  default_shards: 2
   shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 4, inventory: 2, order: 12, payment: 2, pricing: 12,
     ledger: 48, payout: 12, notification: 24, support0: 4, support1: 2, support2: 2}
   service_jvm_options: [-Xms512m, -Xmn96m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]

@@ -4,7 +4,7 @@ cluster:
   services: 70
   log_groups: 4
   default_shards: 10
-  shards: {gateway: 130, config: 1, catalog: 60, seller: 20, loyalty: 14, inventory: 20, order: 25, payment: 15,
+  shards: {gateway: 130, config: 2, catalog: 59, seller: 20, loyalty: 14, inventory: 20, order: 25, payment: 15,
     pricing: 20, ledger: 45, payout: 10, notification: 20, support0: 35, support1: 20, support2: 15}
   # Every MiB of a shard takes a GiB of the machine, so each is sized as on one core.
   service_jvm_options: [-Xms8m, -Xmx128m, -Xmn2m, -XX:MinHeapFreeRatio=15, -XX:MaxHeapFreeRatio=30,

@@ -4,7 +4,7 @@ cluster:
   services: 70
   log_groups: 24
   default_shards: 10
-  shards: {gateway: 130, config: 1, catalog: 60, seller: 20, loyalty: 14, inventory: 20, order: 25, payment: 15,
+  shards: {gateway: 130, config: 2, catalog: 59, seller: 20, loyalty: 14, inventory: 20, order: 25, payment: 15,
     pricing: 20, ledger: 45, payout: 10, notification: 20, support0: 35, support1: 20, support2: 15}
   # A thousand optimizing compilers would take more CPU than the load.
   service_jvm_options: [-Xms192m, -Xmx600m, -Xmn64m, -XX:TieredStopAtLevel=1, -XX:ReservedCodeCacheSize=48m,

@@ -1,10 +1,12 @@
 package dev.untaint.metrics;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -24,6 +26,7 @@ public final class MetricsPage {
 
     private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
     private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
+    private final Map<String, HistogramSnapshot.Builder> histograms = new TreeMap<>();
 
     /** Starts with the metrics that every node has. */
     public MetricsPage(boolean ready) {
@@ -57,11 +60,23 @@ public final class MetricsPage {
                         .build());
     }
 
+    /** {@code counts} has the observations of each bucket alone. The last upper bound is infinite. */
+    public void addHistogram(String name, double[] upperBounds, long[] counts, double sum, String... labels) {
+        histograms
+                .computeIfAbsent(name, _ -> HistogramSnapshot.builder().name(PREFIX + name))
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                        .sum(sum)
+                        .labels(Labels.of(labels))
+                        .build());
+    }
+
     /** Returns the page in Prometheus's text format. */
     public byte[] toBytes() {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
         counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
         gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+        histograms.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(output, snapshots.build());

@@ -19,6 +19,7 @@ import dev.untaint.core.step.CallTarget;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.handler.Outcomes;
+import dev.untaint.runtime.handler.ServiceHost;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
 import dev.untaint.runtime.http.IngressBackend;
@@ -35,6 +36,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private final ContextTickets tickets;
     private final CertificateMonitor certificates;
     private @Nullable ShardHost shards;
+    private @Nullable ServiceHost code;
     private int runningCallCount;
 
     /** Without {@code httpCallsEnabled}, the ingress refuses calls, which would bypass the embedding application. */
@@ -54,7 +56,8 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         return runningCallCount > 0;
     }
 
-    void start(ShardHost created) {
+    void start(ShardHost created, ServiceHost serviceCode) {
+        code = serviceCode;
         shards = created;
         created.start();
     }
@@ -120,6 +123,9 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     public MetricsPage createMetricsPage() {
         MetricsPage page = ShardMetricsPage.create(isReady(), shards);
         certificates.findExpiry().ifPresent(page::addCertificateExpiry);
+        if (code != null) {
+            code.addMetrics(page);
+        }
         return page;
     }
 

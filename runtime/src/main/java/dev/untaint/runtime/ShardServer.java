@@ -174,7 +174,7 @@ public final class ShardServer implements AutoCloseable {
                     stores,
                     host.getDirectory()::putMember);
             shards.addHomeShard(node.toShardInfo(), homeStores);
-            adapter.start(shards);
+            adapter.start(shards, code);
         });
         LOG.info("Shard {} listens on {}", node.name(), node.httpUrl());
     }

@@ -10,6 +10,7 @@ import dev.untaint.simulator.fault.LogRollback;
 import dev.untaint.simulator.fault.MilestoneDetector;
 import dev.untaint.simulator.invariant.Violation;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.DrainWorkload;
 import dev.untaint.simulator.workload.GrowthWorkload;
 import dev.untaint.simulator.workload.RandomWorkload;
 import dev.untaint.simulator.workload.ServiceKey;
@@ -87,7 +88,8 @@ public final class RandomRun {
                 simulation.getClients().getRequests().stream()
                         .filter(ClientRequest::isAcknowledged)
                         .count(),
-                simulation.getCluster().getDurableState().getTopology().getChanges());
+                simulation.getCluster().getDurableState().getTopology().getChanges(),
+                simulation.getCluster().getDurableState().getMoves());
     }
 
     private ClusterOptions drawOptions() {
@@ -141,6 +143,7 @@ public final class RandomRun {
                 : events.drawBoolean(HEAVY_PROBABILITY) ? random.nextInt(300, 1_500) : random.nextInt(20, 120);
 
         workload.start(durationMicros, requestCount);
+        DrainWorkload.start(cluster, simulation.getAdministrator(), durationMicros);
         GrowthWorkload growth = new GrowthWorkload(cluster, simulation.getAdministrator());
         if (scale == Scale.GROWING) {
             growth.start(durationMicros);

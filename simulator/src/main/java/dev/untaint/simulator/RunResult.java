@@ -1,6 +1,7 @@
 package dev.untaint.simulator;
 
 import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.placement.Move;
 import dev.untaint.simulator.invariant.Violation;
 import java.util.List;
 
@@ -12,7 +13,8 @@ public record RunResult(
         int committedRepairCount,
         boolean isRepairedBeforeHealing,
         long acknowledgedCount,
-        List<LayoutChange> layoutChanges) {
+        List<LayoutChange> layoutChanges,
+        List<Move> moves) {
     @Override
     public String toString() {
         return "seed " + seed + ": " + (violations.isEmpty() ? "passed" : violations.getFirst());

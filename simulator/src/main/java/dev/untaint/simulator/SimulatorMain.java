@@ -61,7 +61,7 @@ public final class SimulatorMain implements Callable<Integer> {
                 .count();
         System.out.printf(
                 "%d seeds, %d failed: %d simulated seconds, %d committed repairs, %d layout changes,"
-                        + " %d acknowledged requests%n",
+                        + " %d shard moves, %d acknowledged requests%n",
                 results.size(),
                 failedCount,
                 results.stream().mapToLong(RunResult::simulatedMillis).sum() / 1_000,
@@ -69,6 +69,7 @@ public final class SimulatorMain implements Callable<Integer> {
                 results.stream()
                         .mapToLong(result -> result.layoutChanges().size())
                         .sum(),
+                results.stream().mapToLong(result -> result.moves().size()).sum(),
                 results.stream().mapToLong(RunResult::acknowledgedCount).sum());
         return failedCount == 0 ? 0 : 1;
     }

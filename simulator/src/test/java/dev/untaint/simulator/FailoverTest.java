@@ -208,6 +208,28 @@ class FailoverTest {
                 .isEmpty();
     }
 
+    @Test
+    void invariantsDetectAGrantBeforeTheLeaseHasEnded() {
+        Runnable removeFilter = cluster.getNetwork()
+                .addFilter(envelope -> envelope.sender() == home.getNodeId()
+                                && envelope.message() instanceof StreamMessage.Append append
+                        ? envelope.withMessage(new StreamMessage.Append(
+                                append.writerEpoch(),
+                                append.sequence(),
+                                append.firstPosition(),
+                                append.recordCount(),
+                                append.records(),
+                                append.idLimitMillis(),
+                                append.summary(),
+                                true))
+                        : envelope);
+        scenario.runFor(300);
+        removeFilter.run();
+
+        assertThat(scenario.getSimulation().finish())
+                .anyMatch(violation -> violation.toString().contains("had a lease"));
+    }
+
     private ServiceKey findKeyInGroup(int group) {
         return IntStream.range(0, 100)
                 .mapToObj(index -> new ServiceKey("s1", "k" + index))
@@ -259,11 +281,6 @@ class FailoverTest {
     }
 
     private List<Move> listMoves() {
-        return cluster.getMetadataLog()
-                .findLeader()
-                .getStateMachine()
-                .getPlacementStatus()
-                .state()
-                .moves();
+        return cluster.getDurableState().getMoves();
     }
 }

@@ -2,8 +2,10 @@ package dev.untaint.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.placement.Move;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
@@ -20,6 +22,11 @@ class RandomRunTest {
                 .isGreaterThan(SEED_COUNT);
         assertThat(results.stream().mapToLong(RunResult::acknowledgedCount).sum())
                 .isGreaterThan(20L * SEED_COUNT);
+        assertThat(results.stream()
+                        .flatMap(result -> result.moves().stream())
+                        .collect(Collectors.partitioningBy(Move::failover, Collectors.counting())))
+                .as("failovers and handovers")
+                .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
     }
 
     @Test

@@ -38,7 +38,9 @@ class MetricsTest {
                 .contains(
                         "untaint_repairs{state=\"done\"} 1.0",
                         "untaint_fields_compensated_total 1.0",
-                        "untaint_repair_epoch 1.0");
+                        "untaint_repair_epoch 1.0",
+                        "untaint_handler_duration_seconds_count{handler=\"command\"} 1",
+                        "untaint_handler_errors_total{handler=\"command\"} 0.0");
         List<String> alertMetrics = Pattern.compile("untaint_\\w+")
                 .matcher(Files.readString(Path.of("../docs/alerts.yaml")))
                 .results()

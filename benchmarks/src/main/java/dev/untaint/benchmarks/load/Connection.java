@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
@@ -31,6 +32,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private int status;
     private long requestId;
     private int epoch;
+    private boolean keepAlive;
 
     Connection(ConnectionPool pool, Channel channel, String host) {
         this.pool = pool;
@@ -67,13 +69,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (message instanceof HttpResponse response) {
             String id = response.headers().get(REQUEST_ID);
             status = response.status().code();
+            keepAlive = HttpUtil.isKeepAlive(response);
             requestId = id == null ? RequestIds.NONE : RequestIds.parse(id);
             epoch = response.headers().getInt(REPAIR_EPOCH, 0);
         }
         Exchange finished = exchange;
         if (message instanceof LastHttpContent && finished != null) {
             exchange = null;
-            pool.release(this);
+            pool.recordResponse();
+            if (keepAlive) {
+                pool.release(this);
+            }
             finished.complete(status, requestId, epoch);
         }
     }

@@ -17,6 +17,8 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  * The connections of one event loop to one gateway shard, opened on demand. Owned by that event loop.
  *
  * <p>At {@code maxConnectionCount}, requests queue, and their latency includes the wait. At {@link #MAX_QUEUE_LENGTH}
- * they fail. A failed connection attempt fails the oldest queued request.
+ * they fail. When a connection attempt fails, the queued requests go to other gateways.
  */
 final class ConnectionPool {
     private static final int MAX_QUEUE_LENGTH = 100_000;
     private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+    /** A gateway that has requests and has answered none for this long gets no further ones. */
+    private static final long UNRESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long RECONNECT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Without this bound, a short stall opens a connection per queued request, which prolongs the stall. */
     private static final int MAX_CONNECTING_COUNT = 4;
@@ -39,9 +45,19 @@ final class ConnectionPool {
     private final Set<Connection> connections = new HashSet<>();
     private final Deque<Connection> idle = new ArrayDeque<>();
     private final Deque<Exchange> queue = new ArrayDeque<>();
+    private final Consumer<Exchange> reroute;
     private int connectingCount;
+    private long progressNanos;
+    private long connectFailureNanos;
+    private boolean connectFailed;
 
-    ConnectionPool(EventLoop eventLoop, InetSocketAddress address, @Nullable SSLContext tls, int maxConnectionCount) {
+    ConnectionPool(
+            EventLoop eventLoop,
+            InetSocketAddress address,
+            @Nullable SSLContext tls,
+            int maxConnectionCount,
+            Consumer<Exchange> reroute) {
+        this.reroute = reroute;
         this.host = address.getHostString() + ":" + address.getPort();
         this.maxConnectionCount = maxConnectionCount;
         bootstrap = new Bootstrap()
@@ -61,7 +77,22 @@ final class ConnectionPool {
                 });
     }
 
+    /** Returns whether the gateway takes requests. If it has refused a connection, this periodically tries another. */
+    boolean checkAvailable(long nowNanos) {
+        if (connectFailed && connectingCount == 0 && nowNanos - connectFailureNanos > RECONNECT_NANOS) {
+            connect();
+        }
+        return !connectFailed && (isIdle() || nowNanos - progressNanos < UNRESPONSIVE_NANOS);
+    }
+
+    private boolean isIdle() {
+        return queue.isEmpty() && idle.size() == connections.size();
+    }
+
     void send(Exchange exchange) {
+        if (isIdle()) {
+            progressNanos = System.nanoTime();
+        }
         Connection connection = idle.pollLast();
         if (connection != null) {
             connection.send(exchange);
@@ -71,6 +102,10 @@ final class ConnectionPool {
         } else {
             exchange.fail();
         }
+    }
+
+    void recordResponse() {
+        progressNanos = System.nanoTime();
     }
 
     void release(Connection connection) {
@@ -98,16 +133,21 @@ final class ConnectionPool {
     private void connectIfNeeded() {
         if (connectingCount < Math.min(queue.size(), MAX_CONNECTING_COUNT)
                 && connections.size() + connectingCount < maxConnectionCount) {
-            connectingCount++;
-            ChannelFuture attempt = bootstrap.connect();
-            // A new task, because an attempt that fails at once would otherwise recurse through the whole queue.
-            attempt.addListener(done -> bootstrap.config().group().execute(() -> finishConnecting(attempt)));
+            connect();
         }
+    }
+
+    private void connect() {
+        connectingCount++;
+        ChannelFuture attempt = bootstrap.connect();
+        // A new task, because an attempt that fails at once would otherwise recurse through the whole queue.
+        attempt.addListener(done -> bootstrap.config().group().execute(() -> finishConnecting(attempt)));
     }
 
     private void finishConnecting(ChannelFuture attempt) {
         connectingCount--;
-        if (attempt.channel().isActive()) {
+        connectFailed = !attempt.channel().isActive();
+        if (!connectFailed) {
             var connection = new Connection(this, attempt.channel(), host);
             attempt.channel().pipeline().addLast(connection);
             connections.add(connection);
@@ -115,10 +155,9 @@ final class ConnectionPool {
             connectIfNeeded();
             return;
         }
-        Exchange failed = queue.poll();
-        connectIfNeeded();
-        if (failed != null) {
-            failed.fail();
-        }
+        connectFailureNanos = System.nanoTime();
+        List<Exchange> unsent = List.copyOf(queue);
+        queue.clear();
+        unsent.forEach(reroute);
     }
 }

@@ -13,8 +13,8 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each request of one event loop to the gateway shard that owns its key. Queries and commands have separate
- * connections, so that held commands never delay a query inside the generator.
+ * Sends each request of one event loop to the gateway process of its key, or to the next one that is available.
+ * Queries and commands have separate connections, so that held commands never delay a query inside the generator.
  */
 final class Router {
     private static final int MIN_POOL_SIZE = 8;
@@ -35,7 +35,7 @@ final class Router {
         this.topology = topology;
         int poolSize = Math.max(MIN_POOL_SIZE, maxConnectionCount / (2 * gateways.size()));
         Function<InetSocketAddress, ConnectionPool> createPool =
-                address -> new ConnectionPool(eventLoop, address, tls, poolSize);
+                address -> new ConnectionPool(eventLoop, address, tls, poolSize, this::reroute);
         queryPools = gateways.stream().map(createPool).toList();
         commandPools = gateways.stream().map(createPool).toList();
     }
@@ -45,10 +45,34 @@ final class Router {
     }
 
     void send(Exchange exchange) {
-        UserRequest request = exchange.request();
+        ConnectionPool pool = findAvailablePool(exchange.request());
+        (pool == null ? getPool(exchange.request(), 0) : pool).send(exchange);
+    }
+
+    private void reroute(Exchange exchange) {
+        ConnectionPool pool = findAvailablePool(exchange.request());
+        if (pool == null) {
+            exchange.fail();
+        } else {
+            pool.send(exchange);
+        }
+    }
+
+    private @Nullable ConnectionPool findAvailablePool(UserRequest request) {
+        long nowNanos = System.nanoTime();
+        for (int offset = 0; offset < queryPools.size(); offset++) {
+            ConnectionPool pool = getPool(request, offset);
+            if (pool.checkAvailable(nowNanos)) {
+                return pool;
+            }
+        }
+        return null;
+    }
+
+    private ConnectionPool getPool(UserRequest request, int offset) {
         int index = Objects.requireNonNull(topology.findOwner(Gateway.NAME, request.user()))
                 .index();
-        (request.kind().isCommand() ? commandPools : queryPools).get(index).send(exchange);
+        return (request.kind().isCommand() ? commandPools : queryPools).get((index + offset) % queryPools.size());
     }
 
     void failTimedOutRequests() {

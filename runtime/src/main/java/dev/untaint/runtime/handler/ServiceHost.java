@@ -11,6 +11,8 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.StepResult;
+import dev.untaint.metrics.MetricsPage;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.transport.NodeEventLoop;
@@ -35,6 +37,7 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerInvoker invoker = new HandlerInvoker();
     private final CallMemory callMemory = new CallMemory(Runtime.getRuntime().maxMemory() / 3);
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
+    private final Map<String, HandlerMetrics> handlerMetrics = new HashMap<>();
 
     /** With {@code development}, clients may also call the handlers that are public only in development. */
     public ServiceHost(
@@ -56,6 +59,7 @@ public final class ServiceHost implements ServiceCode {
                 InputJson.prepare(definition.ref().inputType());
             }
             boolean resubmittable = definition.options().contains(HandlerOption.RESUBMITTABLE);
+            handlerMetrics.put(name, new HandlerMetrics());
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
@@ -70,6 +74,10 @@ public final class ServiceHost implements ServiceCode {
                 .filter(entry -> condition.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    public void addMetrics(MetricsPage page) {
+        handlerMetrics.forEach((name, metrics) -> metrics.addTo(page, name));
     }
 
     @Override
@@ -88,14 +96,20 @@ public final class ServiceHost implements ServiceCode {
                 Objects.requireNonNull(service.handlers().get(invocation.handler()));
         // No client would repeat a child or a resubmitted request, so the load of other calls must not fail it.
         CallMemory.Account memory = callMemory.openAccount(HandlerInvoker.hasClient(invocation.request()));
+        HandlerMetrics metrics = Objects.requireNonNull(handlerMetrics.get(invocation.handler()));
         return new HandlerThread(
                 scheduler,
                 loop,
-                thread -> invoker.invoke(
-                        definition,
-                        invocation,
-                        memory,
-                        new HandlerContext(service, invocation, thread, tickets, memory)),
+                thread -> {
+                    long startNanos = System.nanoTime();
+                    StepResult result = invoker.invoke(
+                            definition,
+                            invocation,
+                            memory,
+                            new HandlerContext(service, invocation, thread, tickets, memory));
+                    metrics.recordCall(System.nanoTime() - startNanos, result instanceof StepResult.Fail);
+                    return result;
+                },
                 memory::close);
     }
 

@@ -14,9 +14,11 @@ import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.simulator.environment.Checkpoint;
+import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.MachineClock;
 import dev.untaint.simulator.environment.PagedHistory;
@@ -43,6 +45,7 @@ public final class Cluster {
     private final ReplicaSet<Coordinator> metadataLog;
     private final List<LogNode> logNodes = new ArrayList<>();
     private final List<ShardNode> shardNodes = new ArrayList<>();
+    private final List<String> earlyGrants = new ArrayList<>();
 
     public Cluster(EventQueue events, ClusterOptions options, Function<SimulatedProcess, ServiceCode> serviceFactory) {
         this.events = events;
@@ -50,6 +53,7 @@ public final class Cluster {
         this.serviceFactory = serviceFactory;
         topology = options.createTopology();
         network = new SimulatedNetwork(events);
+        network.addFilter(this::recordEarlyGrant);
         SimulatedProcess inertProcess = new SimulatedProcess(events, createClock());
         inertProcess.crash();
         durableState = new DurableState(events, createContext(NodeIds.ofLogNode(0, 0), inertProcess));
@@ -188,6 +192,30 @@ public final class Cluster {
                         && shard.isOwner()
                         && (shard.isServing() || shard.isFinishingCalls()))
                 .toList();
+    }
+
+    /** Describes each time that a stream was granted while an earlier owner could still serve. */
+    public List<String> getEarlyGrants() {
+        return earlyGrants;
+    }
+
+    private Envelope recordEarlyGrant(Envelope envelope) {
+        if (envelope.message() instanceof StreamMessage.StreamOpened grant) {
+            ShardInfo info = shardNodes
+                    .get(
+                            envelope.route() == null
+                                    ? envelope.receiver()
+                                    : envelope.route().receiverId())
+                    .getInfo();
+            for (ShardNode.Instance instance : listServingInstances(info)) {
+                if (Objects.requireNonNull(instance.host().findShard(info.id())).getWriterEpoch()
+                        < grant.writerEpoch()) {
+                    earlyGrants.add("node %d got %s at %d ms, while node %d had a lease"
+                            .formatted(envelope.receiver(), info.getName(), events.getMillis(), instance.nodeId()));
+                }
+            }
+        }
+        return envelope;
     }
 
     public Node getNode(int nodeId) {

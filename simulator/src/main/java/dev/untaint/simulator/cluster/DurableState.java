@@ -17,6 +17,7 @@ import dev.untaint.core.group.StreamState;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.placement.Move;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.ReplicaSet;
@@ -221,6 +222,10 @@ public final class DurableState {
     /** Returns the layout that the metadata group has committed. */
     public Topology getTopology() {
         return coordinator.getLayoutStatus().topology();
+    }
+
+    public List<Move> getMoves() {
+        return coordinator.getPlacementStatus().state().moves();
     }
 
     public boolean isHandingOver() {

@@ -20,6 +20,11 @@ public final class SimulatedDisk implements ShardStores {
         return stores.computeIfAbsent(shardId, _ -> new SimulatedStore(events));
     }
 
+    /** Returns the store of the home shard or of another one. */
+    public SimulatedStore drawStore() {
+        return stores.isEmpty() ? new SimulatedStore(events) : events.drawElement(List.copyOf(stores.values()));
+    }
+
     public void recover(SimulatedStore.Recovery recovery) {
         stores.values().forEach(store -> store.recover(recovery));
     }

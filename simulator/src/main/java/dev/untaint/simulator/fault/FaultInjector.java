@@ -203,12 +203,13 @@ public final class FaultInjector {
             case SHARD_OUTDATED_CODE -> deployOutdatedCode((ShardNode) node);
             case SHARD_REPLACEMENT -> replaceShard((ShardNode) node);
             case SHARD_DISK_FULL -> {
-                SimulatedStore store = ((ShardNode) node).getNewestInstance().store();
+                SimulatedStore store =
+                        ((ShardNode) node).getNewestInstance().disk().drawStore();
                 store.setFull(true);
                 yield () -> store.setFull(false);
             }
             case SHARD_DISK_CORRUPT -> {
-                ((ShardNode) node).getNewestInstance().store().corrupt();
+                ((ShardNode) node).getNewestInstance().disk().drawStore().corrupt();
                 yield () -> {};
             }
         };

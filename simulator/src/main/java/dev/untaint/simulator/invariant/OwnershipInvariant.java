@@ -7,7 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** P1 across layout changes: each retained step is in the history once, in the group and on the shard of its key. */
+/**
+ * P1 across moves and layout changes: no two processes can serve a shard at the same time, and each retained step is in
+ * the history once, in the group and on the shard of its key.
+ */
 final class OwnershipInvariant implements Invariant {
     private record StepId(int shardId, long position, long requestId) {}
 
@@ -18,6 +21,7 @@ final class OwnershipInvariant implements Invariant {
 
     @Override
     public void check(RunRecord run, Consumer<String> report) {
+        run.cluster().getEarlyGrants().forEach(report);
         DurableState durableState = run.getDurableState();
         Topology topology = durableState.getTopology();
         Set<StepId> missing = new LinkedHashSet<>();
