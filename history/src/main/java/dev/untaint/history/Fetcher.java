@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the pages from which a shard rebuilds its store. Thread-safe. */
 final class Fetcher {
-    /** A store loads this much of a compressed snapshot in about the time in which it replays one position. */
-    private static final int SNAPSHOT_BYTES_PER_POSITION = 16;
+    /** A store loads this much of a compressed snapshot faster than it replays one position. */
+    private static final int SNAPSHOT_BYTES_PER_POSITION = 4;
+
+    private static final int MIN_FRAME_BYTES = 16;
 
     private final Catalog catalog;
     private final BaseStore base;
@@ -23,7 +25,7 @@ final class Fetcher {
         this.catalog = catalog;
         this.base = base;
         this.snapshots = snapshotter.getStore();
-        this.minLagPositions = snapshotter.getIntervalBytes() / SNAPSHOT_BYTES_PER_POSITION;
+        this.minLagPositions = snapshotter.getIntervalBytes() / MIN_FRAME_BYTES;
         this.expirer = expirer;
     }
 

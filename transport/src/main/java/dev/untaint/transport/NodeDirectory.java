@@ -4,10 +4,16 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.SpareNodeConfig;
+import dev.untaint.config.Spares;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.placement.Member;
+import dev.untaint.core.replacement.ReplacementTable;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +26,67 @@ public final class NodeDirectory {
 
     private final Supplier<ClusterFile> clusterFile;
     private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> connectCounts = new ConcurrentHashMap<>();
+
+    /** Null on a service's process until a log node has sent them. */
+    private @Nullable ReplacementTable replacements;
+
+    /** The last result of {@link #getClusterFile}, and the file that it was derived from. */
+    private @Nullable ClusterFile replacedFile;
+
+    private @Nullable ClusterFile sourceFile;
 
     NodeDirectory(Supplier<ClusterFile> clusterFile) {
         this.clusterFile = clusterFile;
+    }
+
+    /** Returns the cluster file with each spare in place of the log node that it has replaced. */
+    @SuppressWarnings("ReferenceEquality") // A reload creates a new file, and equality compares every node.
+    synchronized ClusterFile getClusterFile() {
+        ClusterFile current = clusterFile.get();
+        if (replacedFile == null || sourceFile != current) {
+            sourceFile = current;
+            replacedFile = Spares.applyReplacements(current, getReplacements());
+        }
+        return replacedFile;
+    }
+
+    public synchronized ReplacementTable getReplacements() {
+        return replacements == null ? ReplacementTable.EMPTY : replacements;
+    }
+
+    synchronized void addReplacements(ReplacementTable table) {
+        if (!table.equals(replacements)) {
+            replacements = getReplacements().merge(table);
+            replacedFile = null;
+        }
+    }
+
+    boolean hasSpares() {
+        return !clusterFile.get().getSpareNodes().isEmpty();
+    }
+
+    /** Returns the names that {@code nodeId} may have. A spare may be a log node before this node knows of it. */
+    List<String> listPossibleNames(int nodeId) {
+        return Stream.concat(
+                        Stream.of(getEntry(nodeId).name),
+                        listPossibleSpares(nodeId).stream().map(NodeConfig::name))
+                .toList();
+    }
+
+    /** Until the replacements are known, all log nodes of the file may be gone, so every other connect tries a spare. */
+    synchronized Entry selectConnectTarget(int nodeId) {
+        List<SpareNodeConfig> spares = replacements == null ? listPossibleSpares(nodeId) : List.of();
+        int connectCount = spares.isEmpty() ? 1 : connectCounts.merge(nodeId, 1, Integer::sum);
+        if (connectCount % 2 != 0) {
+            return getEntry(nodeId);
+        }
+        SpareNodeConfig spare = spares.get(Math.floorMod(connectCount / 2 - 1, spares.size()));
+        return new Entry(spare.name(), null, spare.host(), spare.port());
+    }
+
+    private List<SpareNodeConfig> listPossibleSpares(int nodeId) {
+        return NodeIds.isLogNode(nodeId) ? getClusterFile().getSpareNodes() : List.of();
     }
 
     public void putMember(Member member) {
@@ -54,8 +118,8 @@ public final class NodeDirectory {
         if (member != null) {
             return new Entry(member.name(), member.service(), member.host(), member.port());
         }
-        for (NodeConfig node : clusterFile.get().nodes()) {
-            if (node.getNodeId() == nodeId) {
+        for (NodeConfig node : getClusterFile().nodes()) {
+            if (node.getNodeId() == nodeId && !(node instanceof SpareNodeConfig)) {
                 return new Entry(
                         node.name(),
                         node instanceof ServiceNodeConfig shard ? shard.service() : null,

@@ -6,6 +6,7 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.CertificateMonitor;
 import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.replacement.ReplacementTable;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -39,8 +40,14 @@ public final class NodeHost implements AutoCloseable {
         environment = new Environment(new SystemClock(loop), transport, background, new SplittableRandom(createSeed()));
     }
 
+    /** Returns the current file, with each spare in place of the log node that it has replaced. */
     public ClusterFile getClusterFile() {
-        return watcher.getCurrent();
+        return transport.getDirectory().getClusterFile();
+    }
+
+    /** Is for a log node that {@code table} does not replace. It passes the table on to the services' processes. */
+    public void applyReplacements(ReplacementTable table) {
+        transport.applyReplacements(table);
     }
 
     public CertificateMonitor getCertificates() {

@@ -54,6 +54,10 @@ final class Peer {
         return nodeId;
     }
 
+    boolean isOpen() {
+        return connection != null && connection.isOpen();
+    }
+
     /** Buffers a message for the next flush, and returns false if the buffer is full. */
     boolean enqueue(byte[] payload, int length) {
         ByteBuf buffer = frames;
@@ -136,6 +140,7 @@ final class Peer {
         connection = opened;
         successor = null;
         backoffMillis = 0;
+        transport.sendReplacements(this);
         // At once, so that frames are written even if a goodbye follows the handshake in the same read.
         writeFrames(opened);
     }

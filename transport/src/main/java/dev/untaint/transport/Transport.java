@@ -5,7 +5,9 @@ import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.ReplacementMessage;
 import dev.untaint.core.message.Routed;
+import dev.untaint.core.replacement.ReplacementTable;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.channel.unix.DomainSocketChannel;
@@ -67,10 +69,10 @@ public final class Transport implements Network, AutoCloseable {
      */
     public Transport(NodeEventLoop loop, Supplier<ClusterFile> clusterFile, int nodeId, TransportOptions options) {
         this.loop = loop;
-        this.clusterFile = clusterFile;
         this.nodeId = nodeId;
         this.options = options;
         directory = new NodeDirectory(clusterFile);
+        this.clusterFile = directory::getClusterFile;
         connections = new ConnectionTable(options.connectionLimits());
     }
 
@@ -86,7 +88,8 @@ public final class Transport implements Network, AutoCloseable {
         servers.add(loop.listen(cluster.getAddress(nodeId), this::accept));
         if (cluster.settings().unixSocketsEnabled()) {
             loop.setPolledInput(inboundRings);
-            servers.add(loop.listen(getUnixAddress(cluster, nodeId), this::accept));
+            servers.add(loop.listen(
+                    getUnixAddress(cluster, nodeId, directory.getEntry(nodeId).port()), this::accept));
         }
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
         running = new Running(
@@ -149,6 +152,18 @@ public final class Transport implements Network, AutoCloseable {
         stopped.servers().forEach(server -> server.close().syncUninterruptibly());
     }
 
+    /** Applies {@code table} on a log node, and sends it to the connected processes. Any thread may call. */
+    void applyReplacements(ReplacementTable table) {
+        directory.addReplacements(table);
+        loop.execute(() -> peers.values().stream().filter(Peer::isOpen).forEach(this::sendReplacements));
+    }
+
+    void sendReplacements(Peer peer) {
+        if (NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(peer.getNodeId()) && directory.hasSpares()) {
+            send(peer.getNodeId(), new ReplacementMessage(directory.getReplacements()));
+        }
+    }
+
     int getNodeId() {
         return nodeId;
     }
@@ -190,9 +205,9 @@ public final class Transport implements Network, AutoCloseable {
             throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"
                     .formatted(nodeId, handshake.senderNodeId(), handshake.receiverNodeId()));
         }
-        NodeDirectory.Entry sender = directory.getEntry(handshake.senderNodeId());
+        List<String> senderNames = directory.listPossibleNames(handshake.senderNodeId());
         if (security != null) {
-            security.verifyIdentity(channel, sender.name());
+            security.verifyIdentity(channel, senderNames);
         }
         return getPeer(handshake.senderNodeId());
     }
@@ -250,7 +265,11 @@ public final class Transport implements Network, AutoCloseable {
     private void deliver(int senderNodeId, Message message) {
         Running current = running;
         try {
-            if (current != null) {
+            if (message instanceof ReplacementMessage(ReplacementTable table)) {
+                if (NodeIds.isLogNode(senderNodeId) && !NodeIds.isLogNode(nodeId)) {
+                    directory.addReplacements(table);
+                }
+            } else if (current != null) {
                 current.listener().onMessage(senderNodeId, message);
             }
         } catch (RuntimeException e) {
@@ -260,17 +279,18 @@ public final class Transport implements Network, AutoCloseable {
 
     private SocketAddress selectAddress(int peerNodeId) {
         ClusterFile cluster = clusterFile.get();
-        NodeDirectory.Entry peer = directory.getEntry(peerNodeId);
+        NodeDirectory.Entry peer = directory.selectConnectTarget(peerNodeId);
         boolean sameHost = peer.host().equals(cluster.getNode(nodeId).host());
         return sameHost && cluster.settings().unixSocketsEnabled()
-                ? getUnixAddress(cluster, peerNodeId)
+                ? getUnixAddress(cluster, peerNodeId, peer.port())
                 : new InetSocketAddress(peer.host(), peer.port());
     }
 
     /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */
-    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, int nodeId) {
-        return new DomainSocketAddress("\0untaint-"
-                + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-" + nodeId);
+    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, int nodeId, int port) {
+        return new DomainSocketAddress(
+                "\0untaint-" + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-"
+                        + nodeId + "-" + port);
     }
 
     private ByteWriter encode(Message message) {

@@ -6,6 +6,7 @@ import dev.untaint.config.tls.ClusterTls;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.security.Principal;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -33,15 +34,16 @@ final class TransportSecurity {
         channel.pipeline().addLast(new SslHandler(engine));
     }
 
-    /** Throws unless the certificate of the peer on {@code channel} is that of {@code nodeName}. */
-    void verifyIdentity(Channel channel, String nodeName) {
+    /** Throws unless the certificate of the peer on {@code channel} is that of one of {@code nodeNames}. */
+    void verifyIdentity(Channel channel, List<String> nodeNames) {
+        String nodeName = nodeNames.getFirst();
         try {
             Principal subject = channel.pipeline()
                     .get(SslHandler.class)
                     .engine()
                     .getSession()
                     .getPeerPrincipal();
-            if (!subject.equals(ClusterTls.getSubject(nodeName))) {
+            if (nodeNames.stream().map(ClusterTls::getSubject).noneMatch(subject::equals)) {
                 throw new ProtocolViolationException(
                         "the handshake names node " + nodeName + ", but the certificate has the subject " + subject);
             }

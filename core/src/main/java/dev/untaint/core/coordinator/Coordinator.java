@@ -13,6 +13,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.PlacementMessage;
+import dev.untaint.core.replacement.ReplacementTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,6 +181,10 @@ public final class Coordinator implements ReplicatedStateMachine {
     /** Returns whether and why the metadata group has stopped. */
     public LineageState getLineage() {
         return state.getLineage();
+    }
+
+    public ReplacementTable getReplacements() {
+        return state.getReplacements();
     }
 
     public MetadataSnapshot createSnapshot() {

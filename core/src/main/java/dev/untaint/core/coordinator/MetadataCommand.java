@@ -13,6 +13,8 @@ import dev.untaint.core.placement.Move;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.replacement.Replacement;
+import dev.untaint.core.replacement.ReplacementTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -154,4 +156,8 @@ public sealed interface MetadataCommand {
     /** A node has a newer placement table than this log, so all nodes must load the whole table again. */
     @Tag(83)
     record StartPlacementTerm(long term) implements PlacementCommand {}
+
+    /** Conflicts unless {@link ReplacementTable#canAdd} holds. */
+    @Tag(90)
+    record ReplaceReplica(Replacement replacement) implements MetadataCommand {}
 }

@@ -2,6 +2,7 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.loss.LineageState;
+import dev.untaint.core.replacement.ReplacementTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,16 @@ public record MetadataSnapshot(
         PolicyState.Snapshot policies,
         AdminRecords.Snapshot adminRecords,
         @Since(4) LineageState.@Nullable Snapshot lineage,
-        @Since(4) PlacementState.@Nullable Snapshot placement) {
+        @Since(4) PlacementState.@Nullable Snapshot placement,
+        @Since(4) @Nullable ReplacementTable replacements) {
     public static final MetadataSnapshot EMPTY = new MetadataSnapshot(
-            List.of(), 0, 0, LayoutSnapshot.EMPTY, PolicyState.Snapshot.EMPTY, AdminRecords.Snapshot.EMPTY, null, null);
+            List.of(),
+            0,
+            0,
+            LayoutSnapshot.EMPTY,
+            PolicyState.Snapshot.EMPTY,
+            AdminRecords.Snapshot.EMPTY,
+            null,
+            null,
+            null);
 }

@@ -8,6 +8,8 @@ import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.replacement.Replacement;
+import dev.untaint.core.replacement.ReplacementTable;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +32,7 @@ final class MetadataState {
     private final AdminRecords adminRecords;
     private final LineageState lineage;
     private final PlacementState placement;
+    private ReplacementTable replacements;
     private long lastRepairId;
     private long lastOrder;
 
@@ -42,6 +45,7 @@ final class MetadataState {
         adminRecords = new AdminRecords(snapshot.adminRecords());
         policies = new PolicyState(snapshot.policies());
         placement = new PlacementState(snapshot.placement());
+        replacements = Objects.requireNonNullElse(snapshot.replacements(), ReplacementTable.EMPTY);
     }
 
     MetadataSnapshot createSnapshot() {
@@ -53,7 +57,8 @@ final class MetadataState {
                 policies.createSnapshot(),
                 adminRecords.createSnapshot(),
                 lineage.createSnapshot(),
-                placement.createSnapshot());
+                placement.createSnapshot(),
+                replacements);
     }
 
     LineageState getLineage() {
@@ -62,6 +67,10 @@ final class MetadataState {
 
     PlacementState getPlacement() {
         return placement;
+    }
+
+    ReplacementTable getReplacements() {
+        return replacements;
     }
 
     PolicyState getPolicies() {
@@ -125,6 +134,7 @@ final class MetadataState {
             }
             case MetadataCommand.Barrier _ -> new Accepted(0);
             case MetadataCommand.PlacementCommand placementCommand -> placement.apply(placementCommand);
+            case MetadataCommand.ReplaceReplica(Replacement replacement) -> replaceReplica(replacement);
             case MetadataCommand.LayoutCommand layoutCommand ->
                 layout.apply(layoutCommand, findCurrent() != null || policies.findRunning() != null);
             case MetadataCommand.PolicyCommand policy ->
@@ -163,6 +173,14 @@ final class MetadataState {
             case MetadataCommand.Finish(long id, Repair.Done done) ->
                 updateRepair(id, repair -> repair.state() instanceof Repair.Committed ? repair.withState(done) : null);
         };
+    }
+
+    private CommandResult replaceReplica(Replacement replacement) {
+        if (!replacements.canAdd(replacement)) {
+            return new Conflict(replacement + " repeats the generation or the spare of an earlier replacement");
+        }
+        replacements = replacements.withReplacement(replacement);
+        return new Accepted(0);
     }
 
     private CommandResult changeLineage(LineageCommand change) {

@@ -250,7 +250,7 @@ final class StreamSession {
         var base = new StreamMessage.CopiedBase(stored.transferId(), stored.basePosition());
         History history = term.state.getHistory();
         term.submitRead(
-                () -> history.fetch(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
+                () -> history.fetchLatest(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
                 page -> {
                     fetchingNodeIds.remove(nodeId);
                     term.node.sendToShard(

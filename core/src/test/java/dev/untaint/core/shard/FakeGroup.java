@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A log group for one stream. It answers at once unless it is stalled, and a test dictates the repair state. */
@@ -42,6 +43,9 @@ final class FakeGroup {
     boolean answersLookups = true;
     /** Records up to here are only available as a base state. */
     int basePosition;
+
+    /** Gets each fetch first, and returns whether to answer it. */
+    Predicate<StreamMessage.Fetch> fetchFilter = _ -> true;
 
     private final FakeProcess process;
     private final BiConsumer<Integer, Message> shard;
@@ -76,6 +80,7 @@ final class FakeGroup {
             case Append append when stalled -> stalledAppends.add(append);
             case Append append -> append(append);
             case StreamMessage.KeysDrained drained -> throw new AssertionError("no directive asked for " + drained);
+            case StreamMessage.Fetch fetch when !fetchFilter.test(fetch) -> {}
             case StreamMessage.Fetch fetch ->
                 send(new StreamMessage.Fetched(fetch.fetchId(), createPage(fetch), StreamMessage.CopiedBase.NONE));
             case StreamMessage.CheckReceipt _, StreamMessage.Follow _ -> {}

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the store up to the end of the stream, page by page, and then reads the shard's state from it. Each page is
- * written with its position, so a crash repeats at most one page. A partial base state is wiped.
+ * written with its position, so a crash repeats at most one page. The pages of a snapshot may differ in their
+ * positions. The store is then partial, and wiped after a crash, until it has the records from the lowest to the highest.
  * The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
  */
 public final class Recovery {
@@ -25,7 +26,8 @@ public final class Recovery {
 
     private long endPosition;
     private long position;
-    private long basePosition;
+    private long minSnapshotPosition;
+    private long maxSnapshotPosition;
 
     /** The transfer from whose first record the store has been built. */
     private long baseTransferId;
@@ -85,7 +87,7 @@ public final class Recovery {
 
     /** Returns a position up to which the store is complete. */
     long getPosition() {
-        return position;
+        return position < maxSnapshotPosition ? 0 : position;
     }
 
     public long getPageCount() {
@@ -120,13 +122,19 @@ public final class Recovery {
         fetch = null;
         pageCount++;
         switch (fetched.page()) {
-            case StreamPage.Records page ->
-                session.storeWriter.submit(() -> writeRecords(page), session.guard(this::continueAfter));
+            case StreamPage.Records page -> {
+                long storePosition = toStorePosition(page.lastPosition());
+                session.storeWriter.submit(() -> writeRecords(page, storePosition), session.guard(this::continueAfter));
+            }
             case StreamPage.Base page -> addBasePage(page, request.baseCursor() == null);
         }
     }
 
-    private long writeRecords(StreamPage.Records page) {
+    private long toStorePosition(long appliedPosition) {
+        return appliedPosition < maxSnapshotPosition ? PARTIAL_BASE_POSITION : appliedPosition;
+    }
+
+    private long writeRecords(StreamPage.Records page, long storePosition) {
         StoreWriter.writeRecords(
                 context.store,
                 sink -> {
@@ -136,47 +144,49 @@ public final class Recovery {
                                 StreamRecord.CODEC.decode(page.records().get(index)));
                     }
                 },
-                page.lastPosition());
+                storePosition);
         return page.lastPosition();
     }
 
     private void addBasePage(StreamPage.Base page, boolean first) {
-        if (!first && page.basePosition() != basePosition) {
-            restartFromEmptyStore();
+        if (page.basePosition() == 0) {
+            restartFromEmptyStore(); // A new leader has no snapshot yet.
             return;
         }
         if (first) {
             session.storeWriter.wipe();
             position = 0;
-            basePosition = page.basePosition();
         }
-        session.storeWriter.submit(() -> writeBasePage(page), session.guard(applied -> {
-            if (applied == PARTIAL_BASE_POSITION) {
+        minSnapshotPosition = Math.min(page.basePosition(), first ? Long.MAX_VALUE : minSnapshotPosition);
+        maxSnapshotPosition = Math.max(page.basePosition(), first ? 0 : maxSnapshotPosition);
+        long storePosition = page.nextCursor() == null ? toStorePosition(minSnapshotPosition) : PARTIAL_BASE_POSITION;
+        session.storeWriter.submit(() -> writeBasePage(page, storePosition), session.guard(_ -> {
+            if (page.nextCursor() != null) {
                 requestPage(page.nextCursor());
             } else {
-                continueAfter(applied);
+                continueAfter(minSnapshotPosition);
             }
         }));
     }
 
-    private long writeBasePage(StreamPage.Base page) {
-        long applied = page.nextCursor() == null ? page.basePosition() : PARTIAL_BASE_POSITION;
+    private long writeBasePage(StreamPage.Base page, long storePosition) {
         List<Mutation> entries = IntStream.range(0, page.keys().size())
                 .mapToObj(index ->
                         new Mutation(page.keys().get(index), page.values().get(index)))
                 .toList();
-        context.store.write(entries, applied);
-        return applied;
+        context.store.write(entries, storePosition);
+        return storePosition;
     }
 
     private void restartFromEmptyStore() {
         session.storeWriter.wipe();
+        maxSnapshotPosition = 0;
         continueAfter(0);
     }
 
     private void continueAfter(long appliedPosition) {
         position = appliedPosition;
-        if (position < endPosition) {
+        if (position < Math.max(endPosition, maxSnapshotPosition)) {
             requestPage(null);
         } else if (following) {
             idle = true;
