@@ -11,8 +11,11 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis configuration of a replica. journal/replicated-log.md has the measurements behind the values. */
 final class RatisSettings {
-    /** The most that Ratis accepts for an entry: a full payload plus its headers. */
-    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(EntryEncoder.MAX_PAYLOAD_BYTES + 4096L);
+    /**
+     * Twice a full entry. Ratis doubles its read buffer until an entry fits, and cannot skip the preallocated end of a
+     * segment unless this limit exceeds that buffer.
+     */
+    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(2L * EntryEncoder.MAX_PAYLOAD_BYTES + 4096);
 
     // A follower checks for a silent leader once per timeout, so it detects a failure within two of them.
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 420;

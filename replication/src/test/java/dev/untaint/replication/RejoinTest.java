@@ -145,6 +145,28 @@ class RejoinTest {
         group.assertConverges();
     }
 
+    /** A killed replica leaves the preallocated end of its open segment, which two large entries can grow past 1 MiB. */
+    @Test
+    void largeEntryBeforeManyPreallocatedBytesIsRead() throws IOException {
+        group.stopAll();
+        try (TestGroup large =
+                new TestGroup(directory.resolve("large"), ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES)) {
+            large.assertConverges();
+            TestReplica leader = large.awaitLeader();
+            large.propose(leader, leader.getLeaderTerm(), 2_000_000);
+            large.assertConverges();
+            large.stopAll();
+            for (TestReplica replica : large.getReplicas()) {
+                Files.write(
+                        replica.findFiles(".*/log_inprogress_.*").getFirst(),
+                        new byte[3 << 20],
+                        StandardOpenOption.APPEND);
+            }
+            large.startAll();
+            large.assertConverges();
+        }
+    }
+
     @Test
     void reportedCorruptionRebuildsTheReplicaFromItsPeers() throws IOException {
         TestReplica leader = group.awaitLeader();
