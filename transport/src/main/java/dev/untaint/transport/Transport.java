@@ -89,7 +89,7 @@ public final class Transport implements Network, AutoCloseable {
         if (cluster.settings().unixSocketsEnabled()) {
             loop.setPolledInput(inboundRings);
             servers.add(loop.listen(
-                    getUnixAddress(cluster, nodeId, directory.getEntry(nodeId).port()), this::accept));
+                    getUnixAddress(cluster, directory.getEntry(nodeId).name()), this::accept));
         }
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
         running = new Running(
@@ -282,15 +282,14 @@ public final class Transport implements Network, AutoCloseable {
         NodeDirectory.Entry peer = directory.selectConnectTarget(peerNodeId);
         boolean sameHost = peer.host().equals(cluster.getNode(nodeId).host());
         return sameHost && cluster.settings().unixSocketsEnabled()
-                ? getUnixAddress(cluster, peerNodeId, peer.port())
+                ? getUnixAddress(cluster, peer.name())
                 : new InetSocketAddress(peer.host(), peer.port());
     }
 
     /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */
-    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, int nodeId, int port) {
-        return new DomainSocketAddress(
-                "\0untaint-" + UUID.nameUUIDFromBytes(cluster.clusterId().getBytes(StandardCharsets.UTF_8)) + "-"
-                        + nodeId + "-" + port);
+    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, String nodeName) {
+        return new DomainSocketAddress("\0untaint-"
+                + UUID.nameUUIDFromBytes((cluster.clusterId() + "\n" + nodeName).getBytes(StandardCharsets.UTF_8)));
     }
 
     private ByteWriter encode(Message message) {
