@@ -20,6 +20,7 @@ import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.http.ConnectionLimiter;
 import dev.untaint.server.admin.http.ConsoleFiles;
 import dev.untaint.server.admin.http.HeadRequests;
+import dev.untaint.server.admin.http.ListLimiter;
 import dev.untaint.server.admin.http.ResponseFraming;
 import dev.untaint.server.admin.repair.ContainmentEndpoints;
 import dev.untaint.server.admin.repair.RepairEndpoints;
@@ -31,6 +32,7 @@ import dev.untaint.server.admin.report.WorklistEndpoints;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.AdminTls;
+import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import dev.untaint.server.admin.scan.ScanThreads;
 import dev.untaint.server.admin.search.InputEndpoints;
@@ -62,6 +64,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 public final class AdminServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
     private static final long MAX_BODY_BYTES = 16 << 20;
+    private static final int MAX_LISTS = Math.clamp(Runtime.getRuntime().maxMemory() / (128 << 20), 4, 256);
     private static final long MAX_UPLOAD_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     /** Jetty's status for closing the connection without the last chunk. */
@@ -91,6 +94,9 @@ public final class AdminServer implements AutoCloseable {
             registerRoutes(config.routes, cluster);
             new ConnectionLimiter(ProcessLimits.getMaxHttpConnections(), MAX_BODY_BYTES, MAX_UPLOAD_BYTES)
                     .register(config);
+            // A client's call waits for the calls that it forwards, so those must not compete with it.
+            new ListLimiter(MAX_LISTS, LeaderClient::isForwarded).register(config);
+            new ListLimiter(MAX_LISTS, context -> !LeaderClient.isForwarded(context)).register(config);
         });
     }
 
