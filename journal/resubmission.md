@@ -67,7 +67,8 @@ The effects of the whole original tree travel with the request. They come from t
 needs, so it goes on the worklist.
 
 An `emit` also needs a counterpart at the same key, handler, call path and ordinal. So the effects of a child whose original never started are
-held. One gap remains: a rerun that sends more children to one key and handler than its original lets each of them use the same cancelled effect.
+held. At first, a rerun that sent more children to one key and handler than its original let each of them use the same cancelled effect, which the
+independent check reproduced. Sends now have sites too. From a new send on, the call's children inherit no sites, so their effects are held.
 
 ## Outcomes and failures
 

@@ -114,6 +114,21 @@ class ResubmissionOrderTest {
     }
 
     @Test
+    void holdsTheEffectOfAnAdditionalChildOnTheSameKey() {
+        scenario.runCommand(USER, B, set(1));
+        scenario.runCommand(FORGER, B, set(0));
+        var send = new Instruction.Send(Program.createCommand(A, new Instruction.Emit(EffectType.PAYOUT, 30_000)), 0);
+        runTainted(B, send, new Instruction.Sleep(1), new Instruction.AtLeast(FIELD, 1, true), send);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(1);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Withheld.class))
+                .extracting(StreamRecord.Withheld::kind)
+                .containsExactly(WithheldKind.NEW_EFFECT);
+    }
+
+    @Test
     void holdsAnEffectThatTheOriginalDidNotEmit() {
         scenario.runCommand(USER, B, set(1));
         scenario.runCommand(FORGER, B, set(0));

@@ -17,7 +17,7 @@ import java.util.List;
  * @param senderId the request whose step sends the resubmitted one; {@link Ids#NONE} in schema version 3
  * @param earlierIds the requests that the original itself replaced
  * @param descendantIds the original's descendants, and the requests that those replaced
- * @param emitSites a digest of the key, call and type of each emit of the original
+ * @param emitSites a digest of the key, call and type of each emit of the original, and likewise of each send
  */
 @SelfVersioned
 public record Rerun(
@@ -52,6 +52,15 @@ public record Rerun(
 
     /** Returns a copy with the ids that the shard has assigned. */
     public Rerun withIds(long newSenderId, long newRequestId) {
+        return createCopy(newSenderId, newRequestId, emitSites);
+    }
+
+    /** Returns the copy for descendants that may have no original, so that all their effects count as new. */
+    public Rerun withoutEmitSites() {
+        return createCopy(senderId, requestId, List.of());
+    }
+
+    private Rerun createCopy(long newSenderId, long newRequestId, List<Long> newEmitSites) {
         return new Rerun(
                 epoch,
                 originalId,
@@ -62,7 +71,7 @@ public record Rerun(
                 newSenderId,
                 earlierIds,
                 descendantIds,
-                emitSites);
+                newEmitSites);
     }
 
     /** See {@link RequestInfo#listReplacedIds}. */

@@ -14,6 +14,11 @@ public final class EmitSites {
         callDigest = ByteSlice.computeHash(ByteSlice.computeHash(Terms.ofKey(service, key), handler), callPath);
     }
 
+    /** Likewise for the nth send to a handler and key. */
+    public long createNextSendSite(String service, String key, String handler) {
+        return createNextSite("send " + service + " " + handler + " " + key);
+    }
+
     public long createNextSite(String type) {
         return ByteSlice.computeHash(callDigest, countsByType.merge(type, 1, Integer::sum) + " " + type);
     }

@@ -71,13 +71,16 @@ final class FootprintBuilder {
                 addWrite(service, step, position, write, traits);
             } else if (op instanceof Op.Send send) {
                 childIds.add(send.childId());
+                emitSites.add(getSites(service, step).createNextSendSite(send.service(), send.key(), send.handler()));
             } else if (op instanceof Op.Emit emit) {
-                emitSites.add(sitesByCall
-                        .computeIfAbsent(
-                                step.callPath(), path -> new EmitSites(service, step.key(), step.handler(), path))
-                        .createNextSite(emit.type()));
+                emitSites.add(getSites(service, step).createNextSite(emit.type()));
             }
         }
+    }
+
+    private EmitSites getSites(String service, StreamRecord.Step step) {
+        return sitesByCall.computeIfAbsent(
+                step.callPath(), path -> new EmitSites(service, step.key(), step.handler(), path));
     }
 
     private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, ServiceTraits traits) {
@@ -92,7 +95,7 @@ final class FootprintBuilder {
     }
 
     private boolean isTooLarge() {
-        return childIds.size() + positionsByField.size() + Math.max(effects.size(), emitSites.size())
+        return childIds.size() + positionsByField.size() + Math.max(effects.size(), emitSites.size() - childIds.size())
                 > Footprint.MAX_ENTRIES;
     }
 

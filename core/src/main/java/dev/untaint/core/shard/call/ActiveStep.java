@@ -70,6 +70,9 @@ final class ActiveStep implements StepSink {
     @Override
     public void checkSend(String service, String childKey, String handler, byte[] input) {
         OutgoingCalls.findOwner(context, service, childKey, handler, input);
+        if (guard != null) {
+            guard.onSend(service, childKey, handler);
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
@@ -27,6 +28,7 @@ final class RerunGuard {
     private final EmitSites emitSites;
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
     private KeyWrites keyWrites;
+    private boolean hasNewSend;
 
     private RerunGuard(Rerun rerun, Call call, ShardContext context, KeyWrites keyWrites) {
         this.rerun = rerun;
@@ -61,6 +63,26 @@ final class RerunGuard {
                     "field " + write.field() + " was written after the undone request "
                             + Ids.formatRequestId(rerun.originalId()));
         }
+    }
+
+    void onSend(String childService, String key, String handler) {
+        hasNewSend |= !rerun.emitSites().contains(emitSites.createNextSendSite(childService, key, handler));
+    }
+
+    /**
+     * Returns the request for the step's record, which its children inherit. A child that the original did not send
+     * would otherwise take the sites of a sibling on the same key.
+     */
+    RequestInfo getRecordedRequest() {
+        RequestInfo request = call.request;
+        return hasNewSend
+                ? new RequestInfo(
+                        request.id(),
+                        request.parentId(),
+                        request.principal(),
+                        request.traceId(),
+                        rerun.withoutEmitSites())
+                : request;
     }
 
     boolean allowsEmit(Op.Emit emit) {

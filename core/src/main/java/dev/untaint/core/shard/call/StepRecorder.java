@@ -66,7 +66,7 @@ final class StepRecorder {
             return;
         }
         var record = new StreamRecord.Step(
-                call.request,
+                call.guard == null ? call.request : call.guard.getRecordedRequest(),
                 call.path,
                 call.key,
                 call.handler,
@@ -92,7 +92,7 @@ final class StepRecorder {
                     step.key.write(write.field(), write.after(), position);
                     step.key.lastStepPosition = position;
                 }
-                case Op.Send send -> parts.outbox.add(new StoredSend(call.request, call.epoch, send), position);
+                case Op.Send send -> parts.outbox.add(new StoredSend(record.request(), call.epoch, send), position);
                 case Op.Emit emit ->
                     parts.effects.add(
                             new StoredEffect(call.key, call.request.id(), call.request.principal(), emit), position);
