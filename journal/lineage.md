@@ -35,3 +35,12 @@ Only the chosen ones were built.
   back, 125 queries got the forged value. It now saves each second, and a group that lacks a committed repair stops for that alone.
 - Log group 0 and the metadata group, rolled back together, confirmed each other: 127 wrong answers, although group 1 had stopped the
   metadata group. Now the other groups must confirm the metadata group first, and it stops group 0 with it. Both runs then gave no wrong answer.
+
+## Two corrections
+
+- **A timeout gave a wrong answer.** A restarted group waited 10 s for its witnesses. The independent check started a group and its shard on old
+  disks while the metadata group was down, and read 100 for an acknowledged 500. The wait now has no limit. It is recorded in the log, since
+  otherwise an election after 10 s would end it. The price is that a restarted group needs the metadata group, and that one all groups.
+- **One service could stop all others** of its group with a false receipt, as the fuzz test of a compromised shard showed. A claim now counts only
+  until the leader has accepted an open or an append of that process. Signed acknowledgements would close the rest of the window, but need a key
+  that outlives all log disks. They are not built.

@@ -128,6 +128,24 @@ class LossTest {
     }
 
     @Test
+    void oldGroupWaitsForTheMetadataGroupAcrossElections() {
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(3_000);
+        var checks = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope);
+
+        old.restore();
+        restartShard(B, new InMemoryStore());
+        scenario.runFor(15_000);
+        cluster.getGroupLog(1).electLeader();
+        scenario.runFor(15_000);
+
+        assertThat(scenario.waitForOutcome(scenario.startQuery(B, GET))).isEqualTo(Outcome.UNAVAILABLE);
+        checks.discard();
+        assertStopped(B, 1);
+    }
+
+    @Test
     void emptyGroupWaitsForTheMetadataGroup() {
         var checks = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope);
         GroupBackup.createEmpty(cluster, 1).restore();

@@ -15,6 +15,7 @@ import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class GroupLeader {
     private final CopyTarget copyTarget;
     private final FailoverControl failover;
     private final PolicyParticipant policy;
+    private final Map<Integer, StreamState> initialStreams = new HashMap<>();
     private final List<Consumer<Boolean>> barriers = new ArrayList<>();
     private @Nullable History sessionsHistory;
     private long proposedLayoutSequence;
@@ -60,6 +62,7 @@ final class GroupLeader {
         copyTarget = new CopyTarget(term);
         failover = new FailoverControl(term, sessions);
         policy = new PolicyParticipant(term, sessions.values(), participant.getRuns());
+        state.getStreams().forEach(stream -> initialStreams.put(stream.shardId(), stream));
         addSessions();
     }
 
@@ -164,7 +167,7 @@ final class GroupLeader {
         StreamLineages.Verdict verdict = term.state
                 .getStreamLineages()
                 .checkReceipt(shardId, term.node.shardAddresses().getNodeId(shardId), receipt);
-        if (verdict == StreamLineages.Verdict.LOG_LOSS) {
+        if (verdict == StreamLineages.Verdict.LOG_LOSS && !hasExtendedStream(shardId)) {
             ShardInfo shard = term.state.getLayout().getTopology().findShard(shardId);
             guard.reportLoss((shard == null ? "shard_id " + shardId : shard.getName())
                     + " has acknowledgements that this log lacks (up to position "
@@ -173,6 +176,21 @@ final class GroupLeader {
                     + term.state.getStream(shardId).endPosition() + ")");
         }
         return verdict;
+    }
+
+    /**
+     * Returns whether the sender has opened or appended to its stream in this term. A log loses nothing within a term,
+     * so that sender's claim of a loss is false, and must not stop the other services.
+     */
+    private boolean hasExtendedStream(int shardId) {
+        StreamState stream = term.state.getStream(shardId);
+        StreamState initial = initialStreams.get(shardId);
+        return stream.writerEpoch() > 0
+                && term.state.getStreamOwners().getOwnerNodeId(shardId)
+                        == term.node.shardAddresses().getNodeId(shardId)
+                && (initial == null
+                        || initial.writerEpoch() != stream.writerEpoch()
+                        || initial.sequence() != stream.sequence());
     }
 
     /** Returns whether neither log has lost entries. Each member group had prepared every repair that committed. */

@@ -16,6 +16,10 @@ public sealed interface LineageCommand {
     @Tag(2)
     record Stop(String evidence) implements LineageCommand {}
 
+    /** Whether the replicas have restarted, possibly on old disks, and the witnesses have yet to check the log. */
+    @Tag(4)
+    record SetUnchecked(boolean unchecked) implements LineageCommand {}
+
     @Tag(3)
     record AcceptLoss(long branchId, LossAcceptance acceptance) implements LineageCommand {}
 }

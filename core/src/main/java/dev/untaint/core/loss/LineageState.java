@@ -33,8 +33,10 @@ public final class LineageState {
             List<LogReceipt> receipts,
             String lossEvidence,
             LossAcceptance acceptance,
-            boolean resuming) {
-        static final Snapshot EMPTY = new Snapshot(Lineage.INITIAL, 0, List.of(), "", LossAcceptance.NONE, false);
+            boolean resuming,
+            boolean unchecked) {
+        static final Snapshot EMPTY =
+                new Snapshot(Lineage.INITIAL, 0, List.of(), "", LossAcceptance.NONE, false, false);
     }
 
     private final int logId;
@@ -44,6 +46,7 @@ public final class LineageState {
     private volatile String lossEvidence;
     private LossAcceptance acceptance;
     private volatile boolean resuming;
+    private boolean unchecked;
 
     /** {@code stored} is null for an empty log, and for a checkpoint of schema version 3. */
     public LineageState(int logId, @Nullable Snapshot stored) {
@@ -54,11 +57,13 @@ public final class LineageState {
         lossEvidence = snapshot.lossEvidence;
         acceptance = snapshot.acceptance;
         resuming = snapshot.resuming;
+        unchecked = snapshot.unchecked;
         putReceipts(snapshot.receipts);
     }
 
     public Snapshot createSnapshot() {
-        return new Snapshot(lineage, position, List.copyOf(receipts.values()), lossEvidence, acceptance, resuming);
+        return new Snapshot(
+                lineage, position, List.copyOf(receipts.values()), lossEvidence, acceptance, resuming, unchecked);
     }
 
     public void apply(LineageCommand command) {
@@ -66,6 +71,7 @@ public final class LineageState {
             case LineageCommand.StartBranch(long branchId, long timeMillis) ->
                 lineage = lineage.withBranch(branchId, timeMillis, position);
             case LineageCommand.SaveReceipts(List<LogReceipt> saved) -> putReceipts(saved);
+            case LineageCommand.SetUnchecked(boolean value) -> unchecked = value;
             case LineageCommand.Stop(String evidence) -> lossEvidence = evidence;
             case LineageCommand.AcceptLoss(long branchId, LossAcceptance accepted) -> {
                 lineage = lineage.withBranch(branchId, accepted.timeMillis(), position);
@@ -115,6 +121,10 @@ public final class LineageState {
                 ? LogIds.getName(logId) + " resumes after an accepted loss, for which it needs the other groups"
                         + (logId == LogIds.METADATA ? "" : " and its shards")
                 : "";
+    }
+
+    boolean isUnchecked() {
+        return unchecked;
     }
 
     public boolean isStopped() {

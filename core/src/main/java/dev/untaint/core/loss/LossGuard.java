@@ -32,8 +32,11 @@ public final class LossGuard {
     /** A new leader waits this long for its witnesses, so that one that is down stops nothing. */
     private static final long CONFIRMATION_TIMEOUT_MILLIS = 2_000;
 
-    /** It also waits until this long after its state machine was loaded, since the witnesses may be starting too. */
-    private static final long START_TIMEOUT_MILLIS = 10_000;
+    /**
+     * A leader that is elected this soon after its state machine was loaded may be on old disks. It and its successors
+     * wait for the witnesses without a timeout.
+     */
+    private static final long RESTART_MILLIS = 10_000;
 
     /** A log group's position changes with every write, so the metadata group saves it only this often. */
     private static final long GROUP_RECEIPT_INTERVAL_MILLIS = 1_000;
@@ -78,6 +81,7 @@ public final class LossGuard {
     private final Map<Integer, Witness> witnesses = new TreeMap<>();
     private long nextCheckMillis = Long.MIN_VALUE;
     private long nextSaveMillis = Long.MIN_VALUE;
+    private boolean unchecked;
     private boolean branchProposed;
     private boolean savingReceipts;
     /** A command that stops or resumes the log is proposed, and not yet applied. */
@@ -89,14 +93,16 @@ public final class LossGuard {
         this.log = log;
         this.term = term;
         this.machine = machine;
-        confirmationDeadlineMillis = Math.max(
-                node.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS,
-                machine.getCreatedMillis() + START_TIMEOUT_MILLIS);
+        confirmationDeadlineMillis = node.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS;
+        unchecked = state.isUnchecked() || node.getMonotonicMillis() - machine.getCreatedMillis() < RESTART_MILLIS;
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
 
     /** Starts the leader role, unless the log has stopped. Call it once. */
     public void start() {
+        if (unchecked) {
+            propose(new LineageCommand.SetUnchecked(true));
+        }
         proposeAcceptance();
         startLeaderUnlessStopped();
     }
@@ -109,7 +115,7 @@ public final class LossGuard {
     /** Call it after the state has applied {@code command}. */
     public void onApplied(LineageCommand command) {
         switch (command) {
-            case LineageCommand.StartBranch _ -> {}
+            case LineageCommand.StartBranch _, LineageCommand.SetUnchecked _ -> {}
             case LineageCommand.SaveReceipts _ -> savingReceipts = false;
             case LineageCommand.Stop _, LineageCommand.AcceptLoss _ -> {
                 changingState = false;
@@ -140,7 +146,8 @@ public final class LossGuard {
     private boolean isConfirmedBy(int logId) {
         Witness witness = getWitness(logId);
         return witness.hasChecked
-                || (node.getMonotonicMillis() >= confirmationDeadlineMillis
+                || (!unchecked
+                        && node.getMonotonicMillis() >= confirmationDeadlineMillis
                         && !witness.receipt.mark().equals(HistoryMark.EMPTY));
     }
 
@@ -212,6 +219,10 @@ public final class LossGuard {
         }
         if (!isRunning()) {
             return;
+        }
+        if (unchecked && isConfirmed()) {
+            unchecked = false;
+            propose(new LineageCommand.SetUnchecked(false));
         }
         if (!branchProposed) {
             node.clusterClock().findMillis().ifPresent(timeMillis -> {
