@@ -8,7 +8,8 @@ cluster:
   # The first touch of memory is slow on virtual machines, and would lengthen collections to hundreds of milliseconds.
   service_jvm_options: [-Xms256m, -Xmn48m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages,
     -XX:CICompilerCount=2]
-  log_jvm_options: [-Xms2g, -Xmx2g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
+  # The scrubbers of all replicas would share one disk, and fill the page cache again.
+  log_jvm_options: [-Duntaint.scrubDelaySeconds=3600, -Xms2g, -Xmx2g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
 population:
   sellers: 50000
   listings_per_seller: 40

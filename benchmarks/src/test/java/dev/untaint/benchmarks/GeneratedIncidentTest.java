@@ -37,15 +37,26 @@ class GeneratedIncidentTest {
         Profile profile = ProfileReader.readPackaged(
                 "demo",
                 Map.of(
-                        "history.generated", "true",
-                        "history.later_commands", "2000",
-                        "traffic.requests_per_second", "50",
-                        "timing.warmup_seconds", "1",
-                        "timing.baseline_seconds", "1",
-                        "timing.lead_in_seconds", "1",
-                        "timing.cooldown_seconds", "1",
-                        "timing.resubmission_timeout_seconds", "0",
-                        "timing.summary_timeout_seconds", "120"));
+                        "cluster.shards.ledger",
+                        "2",
+                        "history.generated",
+                        "true",
+                        "history.later_commands",
+                        "2000",
+                        "traffic.requests_per_second",
+                        "50",
+                        "timing.warmup_seconds",
+                        "1",
+                        "timing.baseline_seconds",
+                        "1",
+                        "timing.lead_in_seconds",
+                        "1",
+                        "timing.cooldown_seconds",
+                        "1",
+                        "timing.resubmission_timeout_seconds",
+                        "0",
+                        "timing.summary_timeout_seconds",
+                        "120"));
         ClusterDirectory files = ClusterDirectory.create(
                 directory,
                 ManagedCluster.createSpec(profile, true)

@@ -7,10 +7,11 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.history.SegmentHistory;
-import dev.untaint.runtime.store.RocksStore;
+import dev.untaint.runtime.store.StoreDirectory;
 import dev.untaint.server.replica.GroupImport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -19,10 +20,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +35,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +107,11 @@ public final class NodeDataGenerator {
                 throw new BenchmarkException(node.dataDirectory() + " exists; a generated history needs a new cluster");
             }
         }
-        cluster.getServiceNodes().stream().filter(isLocal).forEach(this::addStore);
+        for (ServiceNodeConfig owner : cluster.getServiceNodes()) {
+            Stream.concat(Stream.of(owner), selectStandby(owner).stream())
+                    .filter(isLocal)
+                    .forEach(node -> addStore(node, owner.shardId()));
+        }
         for (List<LogNodeConfig> replicas : cluster.getLogNodes().stream()
                 .filter(isLocal)
                 .collect(Collectors.groupingBy(LogNodeConfig::group))
@@ -130,11 +138,20 @@ public final class NodeDataGenerator {
         }
     }
 
-    private void addStore(ServiceNodeConfig node) {
-        var store = new RocksStore(node.dataDirectory().resolve("store"), cluster.clusterId(), node.shardId());
-        closers.add(store::close);
-        var sink = new StoreSink(store);
-        unassignedStores.merge(node.shardId(), sink, StreamSink::combineWith);
+    /** Returns the service's next node, on another host if there is one. The coordinator prefers a node with a store. */
+    private Optional<ServiceNodeConfig> selectStandby(ServiceNodeConfig owner) {
+        return cluster.getServiceNodes().stream()
+                .filter(node -> node.service().equals(owner.service()) && !node.equals(owner))
+                .min(Comparator.comparing(
+                                (ServiceNodeConfig node) -> node.host().equals(owner.host()))
+                        .thenComparingInt(node -> Math.floorMod(node.shardId() - owner.shardId(), NodeIds.MAX_SHARDS)));
+    }
+
+    private void addStore(ServiceNodeConfig node, int shardId) {
+        var stores = new StoreDirectory(node.dataDirectory(), cluster.clusterId(), node.getNodeId());
+        closers.add(stores::close);
+        var sink = new StoreSink(stores.openStores(shardId).state());
+        unassignedStores.merge(shardId, sink, StreamSink::combineWith);
         finishers.add(Executors.callable(sink::finish, true));
     }
 

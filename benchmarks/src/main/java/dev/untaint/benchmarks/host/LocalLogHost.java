@@ -35,8 +35,9 @@ public final class LocalLogHost implements LogHost {
 
     @Override
     public long evictFiles(LogNodeConfig node) throws IOException {
+        long mappedBytes = PageCache.evictMappings(getProcess(node), node.dataDirectory());
         PageCache.evictDirectory(node.dataDirectory());
-        return PageCache.readMappedBytes(getProcess(node), node.dataDirectory());
+        return mappedBytes;
     }
 
     @Override

@@ -12,8 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
 
-/** Evicts chosen files from the page cache, which needs no privileges and affects no other files. Thread-safe. */
+/** Evicts chosen files from the page cache, and no others. Thread-safe. */
 public final class PageCache {
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
@@ -23,6 +26,20 @@ public final class PageCache {
     private static final MethodHandle ADVISE =
             findFunction("posix_fadvise", INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, INT);
     private static final MethodHandle CLOSE = findFunction("close", INT);
+
+    private static final long SYS_PIDFD_OPEN = 434;
+    private static final long SYS_PROCESS_MADVISE = 440;
+    private static final long MADV_PAGEOUT = 21;
+    private static final long MAX_ADVICE_BYTES = 1 << 30;
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG;
+
+    /** On Linux, variadic integers are passed like fixed ones. */
+    private static final MethodHandle SYSTEM_CALL = findFunction("syscall", LONG, LONG, LONG, LONG, LONG, LONG);
+
+    private static final Pattern MAPPING_FORMAT = Pattern.compile(
+            "(?m)^(?<start>[0-9a-f]+)-(?<end>[0-9a-f]+) [^/\\n]*(?<path>.*)" + "(?s:.*?)^Rss: *(?<kibibytes>\\d+)");
+
+    private record Mapping(long startAddress, long endAddress, long residentBytes) {}
 
     private PageCache() {}
 
@@ -49,19 +66,42 @@ public final class PageCache {
         });
     }
 
-    /** Returns the resident bytes of the files below {@code directory} that {@code process} has mapped. */
-    public static long readMappedBytes(ProcessHandle process, Path directory) throws IOException {
-        String prefix = " " + directory.toRealPath() + "/";
-        long kibibytes = 0;
-        boolean selected = false;
-        for (String line : Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "smaps"))) {
-            if (selected && line.startsWith("Rss:")) {
-                kibibytes += Long.parseLong(line.replaceAll("\\D", ""));
-                selected = false;
+    /**
+     * Evicts the pages of the files below {@code directory} that only {@code process} has mapped. Without the capability
+     * {@code CAP_SYS_NICE}, the kernel refuses that.
+     *
+     * @return the mapped bytes that are still resident
+     */
+    public static long evictMappings(ProcessHandle process, Path directory) throws IOException {
+        int descriptor = invoke(SYSTEM_CALL, SYS_PIDFD_OPEN, process.pid(), 0L, 0L, 0L, 0L);
+        try (Arena arena = Arena.ofConfined()) {
+            for (Mapping mapping : readMappings(process, directory)) {
+                for (long start = mapping.startAddress; start < mapping.endAddress; start += MAX_ADVICE_BYTES) {
+                    long range = arena.allocateFrom(LONG, start, Math.min(MAX_ADVICE_BYTES, mapping.endAddress - start))
+                            .address();
+                    invoke(SYSTEM_CALL, SYS_PROCESS_MADVISE, (long) descriptor, range, 1L, MADV_PAGEOUT, 0L);
+                }
             }
-            selected |= line.contains(prefix);
+        } finally {
+            invoke(CLOSE, descriptor);
         }
-        return kibibytes << 10;
+        return readMappings(process, directory).stream()
+                .mapToLong(Mapping::residentBytes)
+                .sum();
+    }
+
+    private static List<Mapping> readMappings(ProcessHandle process, Path directory) throws IOException {
+        String prefix = directory.toRealPath() + "/";
+        return MAPPING_FORMAT
+                .matcher(Files.readString(Path.of("/proc", Long.toString(process.pid()), "smaps")))
+                .results()
+                .filter(match -> match.group("path").startsWith(prefix))
+                .map(match -> new Mapping(
+                        HexFormat.fromHexDigitsToLong(match.group("start")),
+                        HexFormat.fromHexDigitsToLong(match.group("end")),
+                        Long.parseLong(match.group("kibibytes")) << 10))
+                .filter(mapping -> mapping.residentBytes > 0)
+                .toList();
     }
 
     private static boolean evictFile(Path file) {
