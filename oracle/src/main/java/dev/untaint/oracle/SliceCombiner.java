@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 
 /**
  * Completes a verification that was split by key, so that no process held the whole history. Each slice of the keys has
- * its own {@link Oracle#createForSlice oracle}, which makes all checks that concern one key. This class makes those that
- * span keys: the marked flags, the acknowledgements and rule 4. For rule 4 it keeps only the fields on which the closure
- * changes a member's observation.
+ * its own {@link Oracle#createForSlice oracle}, which makes all checks that concern one key. This class makes those
+ * that span keys: the marked flags, the acknowledgements and rule 4. For rule 4 it keeps only the fields on which the
+ * closure changes a member's observation.
  *
  * <p>The slices must be disjoint and cover all keys. Any thread may add one; the other methods follow the last.
  */

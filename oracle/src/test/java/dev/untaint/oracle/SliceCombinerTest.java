@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** The keys {@code k} and {@code l} are in different slices. {@link Evidence} also slices the other tests' histories. */
+/**
+ * The keys {@code k} and {@code l} are in different slices. {@link Evidence} also slices the other tests' histories.
+ */
 class SliceCombinerTest {
     @Test
     void followsAChainOfReasonsAcrossSlices() {

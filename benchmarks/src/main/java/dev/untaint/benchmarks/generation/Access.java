@@ -7,8 +7,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One operation of a handler. It is created with the value that the handler saw, which may be stale, and learns the true
- * one when it is applied. It passes from thread to thread with its {@link Execution}.
+ * One operation of a handler. It is created with the value that the handler saw, which may be stale, and learns the
+ * true one when it is applied. It passes from thread to thread with its {@link Execution}.
  */
 final class Access {
     enum Kind {

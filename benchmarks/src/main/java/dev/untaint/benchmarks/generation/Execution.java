@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One user request with its descendants, which run atomically at the time of its slot. A speculative execution reads
- * the fields while another thread writes them, and changes nothing before {@link #commit}. Owned by one thread at a time.
+ * the fields while another thread writes them, and changes nothing before {@link #commit}. Owned by one thread at a
+ * time.
  */
 final class Execution {
     private static final int USUAL_ACCESS_COUNT = 48;

@@ -29,8 +29,8 @@ import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Runs all requests of a profile's history, and passes the records of chosen shards to sinks. The records depend only on
- * the profile, the layout and the end time: not on the chosen shards, the number of threads or their timing.
+ * Runs all requests of a profile's history, and passes the records of chosen shards to sinks. The records depend only
+ * on the profile, the layout and the end time: not on the chosen shards, the number of threads or their timing.
  *
  * <p>Batches of requests run speculatively, on all cores. The calling thread commits them in order, and runs a request
  * again if one of its observations was stale. Owned by one thread, for one run.

@@ -1,7 +1,6 @@
 package dev.untaint.benchmarks.generation;
 
 import dev.untaint.benchmarks.BenchmarkException;
-import dev.untaint.benchmarks.figures.ProcessTimes;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
@@ -40,8 +39,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a profile's generated history into the data directories of nodes that have never run: a checkpoint for each log
- * node, and a store for each shard. Each machine can do so for its own nodes, without the network.
+ * Writes a profile's generated history into the data directories of nodes that have never run: a checkpoint for each
+ * log node, and a store for each shard. Each machine can do so for its own nodes, without the network.
  */
 public final class NodeDataGenerator {
     private static final String END_TIME_FILE = "history-end-millis";
@@ -96,7 +95,9 @@ public final class NodeDataGenerator {
         }
     }
 
-    /** Returns the number of generated steps with operations in the history of {@code node}, which is on this machine. */
+    /**
+     * Returns the number of generated steps with operations in the history of {@code node}, which is on this machine.
+     */
     public static long readStepCount(LogNodeConfig node) throws IOException {
         return Long.parseLong(Files.readString(node.dataDirectory().resolve(STEP_COUNT_FILE)));
     }
@@ -138,7 +139,9 @@ public final class NodeDataGenerator {
         }
     }
 
-    /** Returns the service's next node, on another host if there is one. The coordinator prefers a node with a store. */
+    /**
+     * Returns the service's next node, on another host if there is one. The coordinator prefers a node with a store.
+     */
     private Optional<ServiceNodeConfig> selectStandby(ServiceNodeConfig owner) {
         return cluster.getServiceNodes().stream()
                 .filter(node -> node.service().equals(owner.service()) && !node.equals(owner))
@@ -183,8 +186,7 @@ public final class NodeDataGenerator {
                 (shardId, position, records, timeMillis) ->
                         sinks.get(shardId).prepareAppend(shardId, position, records, timeMillis));
         finishers.add(() -> {
-            history.awaitSnapshots();
-            ProcessTimes.waitUntilIdle();
+            history.waitUntilSettled();
             if (failure.get() != null) {
                 throw new IOException("the history in " + workingDirectory + " has failed", failure.get());
             }

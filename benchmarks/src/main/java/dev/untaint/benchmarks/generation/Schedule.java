@@ -44,7 +44,7 @@ final class Schedule {
         queriesPerSlot = profile.traffic().queryShare() / (1 - profile.traffic().queryShare());
         if (slotsPerMilli * queriesPerSlot >= Ids.SEQUENCE_COUNT - 1) {
             throw new InvalidProfileException(
-                    "history.commands_per_second %d and traffic.query_share %s need more than %d query ids per millisecond"
+                    "history.commands_per_second %d and traffic.query_share %s exceed %d queries per millisecond"
                             .formatted(
                                     history.commandsPerSecond(),
                                     profile.traffic().queryShare(),

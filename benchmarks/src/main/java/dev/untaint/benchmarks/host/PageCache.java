@@ -67,8 +67,8 @@ public final class PageCache {
     }
 
     /**
-     * Evicts the pages of the files below {@code directory} that only {@code process} has mapped. Without the capability
-     * {@code CAP_SYS_NICE}, the kernel refuses that.
+     * Evicts the pages of the files below {@code directory} that only {@code process} has mapped. Without the
+     * capability {@code CAP_SYS_NICE}, the kernel refuses that.
      *
      * @return the mapped bytes that are still resident
      */

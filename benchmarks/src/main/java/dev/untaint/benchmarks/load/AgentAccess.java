@@ -29,7 +29,9 @@ public final class AgentAccess {
         }
     }
 
-    /** Returns a handler that answers 401 without the agents' token, 500 after an exception, and closes the exchange. */
+    /**
+     * Returns a handler that answers 401 without the agents' token, 500 after an exception, and closes the exchange.
+     */
     public static HttpHandler requireToken(String adminToken, HttpHandler handler) {
         byte[] authorization = ("Bearer " + deriveToken(adminToken)).getBytes(StandardCharsets.UTF_8);
         return exchange -> {

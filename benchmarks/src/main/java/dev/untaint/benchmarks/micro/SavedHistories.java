@@ -1,6 +1,5 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.benchmarks.figures.ProcessTimes;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.history.SegmentHistory;
 import java.io.IOException;
@@ -35,9 +34,8 @@ final class SavedHistories implements AutoCloseable {
 
     void save() throws IOException, InterruptedException {
         for (SegmentHistory history : histories) {
-            history.awaitSnapshots();
+            history.waitUntilSettled();
         }
-        ProcessTimes.waitUntilIdle();
         for (int group = 0; group < histories.size(); group++) {
             histories.get(group).captureCheckpoint().writeTo(Files.createDirectory(getCheckpoint(group)));
         }

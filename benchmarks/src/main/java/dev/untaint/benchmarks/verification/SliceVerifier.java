@@ -26,8 +26,8 @@ import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Verifies one slice of a log group's keys on the machine of one of its replicas: every step, every reported change, and
- * the final value of every key. Its memory is that of the slice and the closure. Owned by one thread.
+ * Verifies one slice of a log group's keys on the machine of one of its replicas: every step, every reported change,
+ * and the final value of every key. Its memory is that of the slice and the closure. Owned by one thread.
  */
 public final class SliceVerifier {
     private final SliceTask task;

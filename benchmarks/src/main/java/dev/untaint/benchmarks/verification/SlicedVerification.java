@@ -26,8 +26,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Verifies a generated history of any size: the machines of the log nodes check it in slices, and this process combines their
- * results. It does not count the key-level suspects, which needs all keys at once. Owned by one thread.
+ * Verifies a generated history of any size: the machines of the log nodes check it in slices, and this process combines
+ * their results. It does not count the key-level suspects, which needs all keys at once. Owned by one thread.
  */
 public final class SlicedVerification {
     /** A slice of this size needs about 3 GiB of heap. */
