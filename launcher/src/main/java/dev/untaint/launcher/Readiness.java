@@ -4,6 +4,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.server.LogNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -32,8 +33,12 @@ final class Readiness {
         return findError(node).isEmpty();
     }
 
-    /** Returns why the node is not ready. */
+    /** Returns why the node is not ready. One that has been replaced never will be, so it has no error to wait for. */
     Optional<String> findError(NodeConfig node) {
+        return requestError(node).filter(error -> !error.startsWith(LogNode.REPLACED_MESSAGE));
+    }
+
+    private Optional<String> requestError(NodeConfig node) {
         try {
             HttpURLConnection connection = (HttpURLConnection)
                     node.getBaseUrl().resolve("/health/ready").toURL().openConnection(Proxy.NO_PROXY);

@@ -1,10 +1,12 @@
 package dev.untaint.replication;
 
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.security.Principal;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -12,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +25,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Raft messages, status queries and checkpoint transfers all use it, with {@link PeerTls} if the options have it.
  * Each inbound connection has a thread; past {@link #MAX_INBOUND_CONNECTIONS} new ones are closed.
+ *
+ * <p>Both ends of a connection must agree on which nodes they are, so a replaced node is refused. For a status they must
+ * agree on all three. So a spare gets its vote floor only once its predecessor can reach neither peer.
  */
 final class PeerNetwork implements Closeable {
     /** Reads the body of one request and writes the reply. An exception is sent as a refusal. */
@@ -43,11 +49,15 @@ final class PeerNetwork implements Closeable {
     private final Set<PeerConnection> connections = ConcurrentHashMap.newKeySet();
     private final Semaphore inboundPermits = new Semaphore(MAX_INBOUND_CONNECTIONS);
     private volatile List<InetSocketAddress> peers;
+    private volatile @Nullable PeerTls tls;
+    private List<String> spareNames;
     private volatile @Nullable Thread acceptThread;
 
     PeerNetwork(ReplicaOptions options) throws IOException {
         this.options = options;
         peers = options.peers();
+        tls = options.tls();
+        spareNames = options.spareNames();
         serverSocket = bindSocket(resolveAddress(options.replica()));
     }
 
@@ -73,6 +83,10 @@ final class PeerNetwork implements Closeable {
             socket.connect(resolveAddress(replica), CONNECT_TIMEOUT_MILLIS);
             PeerConnection connection = registerConnection(socket, replica, REPLY_TIMEOUT_MILLIS);
             connection.getOutput().writeUTF(formatHandshake(replica));
+            connection.getOutput().writeByte(options.replica());
+            for (String name : getSpareNames()) {
+                connection.getOutput().writeUTF(name);
+            }
             return connection;
         } catch (IOException e) {
             socket.close();
@@ -80,11 +94,20 @@ final class PeerNetwork implements Closeable {
         }
     }
 
-    void updatePeers(List<InetSocketAddress> newPeers) {
-        if (!peers.equals(newPeers)) {
+    synchronized void updatePeers(
+            List<InetSocketAddress> newPeers, List<String> newSpareNames, List<? extends Principal> subjects) {
+        PeerTls currentTls = tls;
+        tls = currentTls == null ? null : new PeerTls(currentTls.context(), currentTls.protocol(), subjects);
+        if (!peers.equals(newPeers) || !spareNames.equals(newSpareNames)) {
             peers = ReplicaOptions.validatePeers(newPeers);
+            spareNames = List.copyOf(newSpareNames);
             connections.forEach(PeerConnection::close);
         }
+    }
+
+    /** New names are visible only once all connections that were checked against the old ones are closed. */
+    private synchronized List<String> getSpareNames() {
+        return spareNames;
     }
 
     /** Enforces the write timeout. Must be called periodically. */
@@ -125,9 +148,9 @@ final class PeerNetwork implements Closeable {
         if (serverSocket.isClosed()) {
             connection.close();
         }
-        PeerTls tls = options.tls();
-        if (tls != null) {
-            connection.startTls(tls, replica);
+        PeerTls currentTls = tls;
+        if (currentTls != null) {
+            connection.startTls(currentTls, replica);
         }
         return connection;
     }
@@ -171,8 +194,19 @@ final class PeerNetwork implements Closeable {
         if (!expected.equals(actual)) {
             throw new IOException("this address serves " + expected + ", not " + actual);
         }
+        DataInputStream input = connection.getInput();
+        int sender = input.readUnsignedByte();
+        List<String> senderNames = List.of(input.readUTF(), input.readUTF(), input.readUTF());
+        List<String> names = getSpareNames();
+        boolean hasSameEnds = IntStream.of(sender, options.replica())
+                .allMatch(
+                        replica -> replica < names.size() && names.get(replica).equals(senderNames.get(replica)));
         while (!connection.isClosed()) {
-            handler.handleRequest(connection.readRequestType(), connection);
+            PeerConnection.RequestType type = connection.readRequestType();
+            if (!hasSameEnds || (type == PeerConnection.RequestType.GET_STATUS && !names.equals(senderNames))) {
+                throw new IOException("the spares that are replicas 0 to 2 are " + names + ", not " + senderNames);
+            }
+            handler.handleRequest(type, connection);
             connection.getOutput().flush();
         }
     }

@@ -5,6 +5,7 @@ import dev.untaint.core.log.ReplicatedLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,8 +27,11 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
                 options, ownerExecutor, factory, options.directory().toFile()::getUsableSpace);
     }
 
-    /** Replaces the addresses of the other two replicas. */
-    void updatePeers(List<InetSocketAddress> peers);
+    /**
+     * Replaces the addresses, the {@link ReplicaOptions#spareNames} and the {@link PeerTls#replicaSubjects} of the other
+     * two replicas. From then on, a node that has been replaced is refused.
+     */
+    void updatePeers(List<InetSocketAddress> peers, List<String> spareNames, List<? extends Principal> subjects);
 
     /**
      * Writes a checkpoint that covers every entry this replica has applied. The result completes on any thread once it

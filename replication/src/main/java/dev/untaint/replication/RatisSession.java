@@ -175,11 +175,24 @@ final class RatisSession implements Closeable {
     void handleRequestVote(PeerConnection connection) throws IOException {
         RequestVoteRequestProto request = connection.readMessage(RequestVoteRequestProto.parser());
         context.guard().checkCandidate(request);
+        if (isCopyingToSpare()) {
+            throw new IOException("this replica is a spare that has not caught up");
+        }
         // Ratis ignores a voter that reports an empty log. The guard has already decided that this one may vote.
         RequestVoteReplyProto reply =
                 server.requestVote(request).toBuilder().clearLastEntry().build();
         connection.beginReply();
         connection.writeMessage(reply);
+    }
+
+    /** An accepted loss lowers the lineage's bound, since the most complete replica may then need this one's vote. */
+    private boolean isCopyingToSpare() throws IOException {
+        ReplicaOptions options = context.options();
+        long requiredIndex =
+                context.lineage().getFile().get().progress().commitIndexes().get(options.replica());
+        return options.isReplacement()
+                && !isCaughtUp()
+                && getStatus().lastEntry().getIndex() < requiredIndex;
     }
 
     /** Blocks until {@code replica} leads. Ratis refuses entries meanwhile, so the proposer must be paused. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     4 KiB more than its size
  * @param tls null for plain TCP
  * @param peerSettings describes the settings on which the replicas must agree; a peer with another text is refused
+ * @param spareNames for each replica, the spare that has replaced its first node, or an empty string
  */
 public record ReplicaOptions(
         Path directory,
@@ -31,12 +32,14 @@ public record ReplicaOptions(
         int preferredLeader,
         long checkpointThresholdBytes,
         @Nullable PeerTls tls,
-        String peerSettings) {
+        String peerSettings,
+        List<String> spareNames) {
     public static final int REPLICA_COUNT = 3;
     public static final long DEFAULT_CHECKPOINT_THRESHOLD_BYTES = 64L << 20;
 
     public ReplicaOptions {
         peers = validatePeers(peers);
+        spareNames = List.copyOf(spareNames);
         validateIndex("replica", replica);
         validateIndex("preferredLeader", preferredLeader);
         if (checkpointThresholdBytes <= 0) {
@@ -54,10 +57,20 @@ public record ReplicaOptions(
             List<InetSocketAddress> peers,
             int preferredLeader,
             long checkpointThresholdBytes) {
-        this(directory, clusterId, groupName, replica, peers, preferredLeader, checkpointThresholdBytes, null, "");
+        this(
+                directory,
+                clusterId,
+                groupName,
+                replica,
+                peers,
+                preferredLeader,
+                checkpointThresholdBytes,
+                null,
+                "",
+                List.of("", "", ""));
     }
 
-    public ReplicaOptions withPeerChecks(@Nullable PeerTls peerTls, String settings) {
+    public ReplicaOptions withPeerChecks(@Nullable PeerTls peerTls, String settings, List<String> names) {
         return new ReplicaOptions(
                 directory,
                 clusterId,
@@ -67,12 +80,17 @@ public record ReplicaOptions(
                 preferredLeader,
                 checkpointThresholdBytes,
                 peerTls,
-                settings);
+                settings,
+                names);
     }
 
     /** Returns the directory of the state machine's files, which each start replaces. */
     Path getWorkingDirectory() {
         return directory.resolve("work");
+    }
+
+    boolean isReplacement() {
+        return !spareNames.get(replica).isEmpty();
     }
 
     UUID getGroupUuid() {

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Principal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -185,8 +186,9 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
-    public void updatePeers(List<InetSocketAddress> peers) {
-        context.network().updatePeers(peers);
+    public void updatePeers(
+            List<InetSocketAddress> peers, List<String> spareNames, List<? extends Principal> subjects) {
+        context.network().updatePeers(peers, spareNames, subjects);
     }
 
     @Override

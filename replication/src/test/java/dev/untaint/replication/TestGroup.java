@@ -72,7 +72,8 @@ final class TestGroup implements AutoCloseable {
                 PREFERRED_LEADER,
                 checkpointThresholdBytes,
                 null,
-                ""));
+                "",
+                replica.getSpareNames()));
     }
 
     void startAll() throws IOException {
@@ -91,7 +92,16 @@ final class TestGroup implements AutoCloseable {
     void moveReplica(TestReplica replica) throws IOException {
         replica.changeAddress();
         createProxiesTo(replica);
-        getOthers(replica).forEach(other -> other.getLog().updatePeers(getPeers(other)));
+        getOthers(replica)
+                .forEach(other -> other.getLog().updatePeers(getPeers(other), other.getSpareNames(), List.of()));
+    }
+
+    /** Tells {@code receiver}, which may be stopped, that a spare is now the replica {@code index}. */
+    void announceSpare(TestReplica receiver, int index) {
+        receiver.getSpareNames().set(index, "spare");
+        if (receiver.isRunning()) {
+            receiver.getLog().updatePeers(getPeers(receiver), receiver.getSpareNames(), List.of());
+        }
     }
 
     Optional<TestReplica> findLeader() {

@@ -38,6 +38,7 @@ final class TestReplica {
     private final Thread ownerThread =
             CompletableFuture.supplyAsync(Thread::currentThread, owner).join();
     private final AtomicInteger factoryCallCount = new AtomicInteger();
+    private final List<String> spareNames = new ArrayList<>(List.of("", "", ""));
     private volatile InetSocketAddress address = findFreeAddress();
     private volatile boolean isIsolated;
     private volatile boolean shouldFailFactory;
@@ -84,6 +85,11 @@ final class TestReplica {
 
     int getIndex() {
         return index;
+    }
+
+    /** Returns what this replica knows of replacements, as a mutable list. */
+    List<String> getSpareNames() {
+        return spareNames;
     }
 
     Path getDirectory() {

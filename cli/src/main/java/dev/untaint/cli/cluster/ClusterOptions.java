@@ -29,6 +29,9 @@ final class ClusterOptions {
     @Option(names = "--log-groups", paramLabel = "N", description = "Each has 3 replicas. Default: 1.")
     @Nullable Integer logGroupCount;
 
+    @Option(names = "--log-spares", paramLabel = "N", description = "Each replaces a lost log node. Default: 0.")
+    @Nullable Integer logSpareCount;
+
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. Default: 7000.")
     @Nullable Integer basePort;
 
@@ -71,7 +74,7 @@ final class ClusterOptions {
                         .withOverrides(settings),
                 shardCounts,
                 requireNonNullElse(logGroupCount, base.logGroupCount()),
-                base.logSpareCount(),
+                requireNonNullElse(logSpareCount, base.logSpareCount()),
                 requireNonNullElse(basePort, base.basePort()),
                 base.serviceHosts(),
                 base.logHosts(),

@@ -1,6 +1,8 @@
 package dev.untaint.server.admin;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.core.replacement.NodeReport;
 import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.selection.SelectionException;
@@ -39,10 +41,13 @@ import dev.untaint.server.admin.search.InputEndpoints;
 import dev.untaint.server.admin.search.LookupEndpoints;
 import dev.untaint.server.admin.search.SearchEndpoints;
 import dev.untaint.server.replica.NodeReplicas;
+import dev.untaint.server.replica.ReplacementMonitor;
 import dev.untaint.transport.ProcessLimits;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
@@ -76,18 +81,12 @@ public final class AdminServer implements AutoCloseable {
     private final Reports reports;
     private final Javalin server;
 
-    public AdminServer(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
+    public AdminServer(NodeReplicas replicas, Supplier<ClusterFile> cluster, Supplier<NodeReport> report) {
         this.replicas = replicas;
         services = AdminServices.create(replicas, cluster);
         reports = new Reports(services);
         server = Javalin.create(config -> {
-            config.startup.showJavalinBanner = false;
-            config.startup.showOldJavalinVersionWarning = false;
-            config.startup.startupWatcherEnabled = false;
-            config.concurrency.useVirtualThreads = true;
-            config.http.maxRequestSize = MAX_BODY_BYTES;
-            config.http.compressionStrategy = CompressionStrategy.NONE;
-            AdminTls.configureServer(config, cluster.get(), replicas.getNodeName());
+            configureNodeServer(config, cluster.get(), cluster.get().getNode(replicas.getNodeName()), report);
             ConsoleFiles.register(config);
             ResponseFraming.register(config, replicas.getDataDirectory());
             HeadRequests.register(config);
@@ -98,6 +97,23 @@ public final class AdminServer implements AutoCloseable {
             new ListLimiter(MAX_LISTS, LeaderClient::isForwarded).register(config);
             new ListLimiter(MAX_LISTS, context -> !LeaderClient.isForwarded(context)).register(config);
         });
+    }
+
+    /** Configures what this server has in common with an {@link IdleServer}. */
+    static void configureNodeServer(
+            JavalinConfig config, ClusterFile cluster, NodeConfig node, Supplier<NodeReport> report) {
+        config.startup.showJavalinBanner = false;
+        config.startup.showOldJavalinVersionWarning = false;
+        config.startup.startupWatcherEnabled = false;
+        config.concurrency.useVirtualThreads = true;
+        config.http.maxRequestSize = MAX_BODY_BYTES;
+        config.http.compressionStrategy = CompressionStrategy.NONE;
+        AdminTls.configureServer(config, cluster, node);
+        config.routes.get("/health/live", context -> Json.respond(context, Map.of("status", "live")));
+        config.routes.get(
+                ReplacementMonitor.REPORT_PATH,
+                context -> context.contentType(ContentType.APPLICATION_OCTET_STREAM)
+                        .result(NodeReport.CODEC.encode(report.get())));
     }
 
     public void start(InetSocketAddress address) {
@@ -111,7 +127,6 @@ public final class AdminServer implements AutoCloseable {
                 QueryCheck.checkCall(context);
             }
         });
-        routes.get("/health/live", context -> Json.respond(context, Map.of("status", "live")));
         routes.get(
                 "/metrics",
                 context -> context.contentType(MetricsPage.CONTENT_TYPE)

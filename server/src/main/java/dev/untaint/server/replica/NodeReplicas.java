@@ -20,6 +20,7 @@ import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.replacement.ReplacementTable;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.replication.PeerTls;
 import dev.untaint.replication.RaftReplica;
@@ -38,6 +39,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
+    private volatile List<String> spareNames;
     private volatile int fileGroupCount;
     private volatile @Nullable GroupMachine group;
     private volatile @Nullable MetadataMachine metadata;
@@ -75,6 +78,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         this.host = host;
         this.config = config;
         clusterFile = host.getClusterFile();
+        spareNames = listSpareNames();
         trackingEnabled = clusterFile.settings().trackingEnabled();
         Topology initialTopology = clusterFile.toTopology();
         fileGroupCount = clusterFile.getLogGroupCount();
@@ -160,7 +164,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 name,
                 RaftReplica.start(
                         options.withPeerChecks(
-                                createPeerTls(), clusterFile.settings().describeFixedSettings()),
+                                createPeerTls(), clusterFile.settings().describeFixedSettings(), spareNames),
                         host.getLoop(),
                         factory),
                 port));
@@ -169,12 +173,24 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private @Nullable PeerTls createPeerTls() {
         return ClusterTls.find(clusterFile)
                 .map(tls -> new PeerTls(
-                        tls.createNodeContext(config.name(), Authority.LOG),
-                        ClusterTls.PROTOCOL,
-                        clusterFile.getLogNodes(config.group()).stream()
-                                .map(peer -> ClusterTls.getSubject(peer.name()))
-                                .toList()))
+                        tls.createNodeContext(config.name(), Authority.LOG), ClusterTls.PROTOCOL, getPeerSubjects()))
                 .orElse(null);
+    }
+
+    private List<X500Principal> getPeerSubjects() {
+        return clusterFile.getLogNodes(config.group()).stream()
+                .map(peer -> ClusterTls.getSubject(peer.name()))
+                .toList();
+    }
+
+    private List<String> listSpareNames() {
+        return host.getDirectory().getReplacements().listSpareNames(config.group());
+    }
+
+    /** Any thread may call. */
+    public void applyReplacements(ReplacementTable table) {
+        host.applyReplacements(table);
+        host.getLoop().execute(this::followClusterFile);
     }
 
     private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {
@@ -184,10 +200,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     private void followClusterFile() {
-        if (!host.getClusterFile().equals(clusterFile)) {
+        if (!host.getClusterFile().equals(clusterFile) || !listSpareNames().equals(spareNames)) {
+            spareNames = listSpareNames();
             clusterFile = host.getClusterFile();
             fileGroupCount = clusterFile.getLogGroupCount();
-            replicas.forEach(replica -> replica.log.updatePeers(getPeers(replica.port)));
+            replicas.forEach(replica -> replica.log.updatePeers(getPeers(replica.port), spareNames, getPeerSubjects()));
         }
     }
 
@@ -277,7 +294,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         GroupMachine machine = group;
         return machine == null
                 ? 0
-                : machine.getHistory().getDiskBytes() + machine.getHistory().getUnsealedBytes();
+                : machine.getHistory().getDiskBytes()
+                        + machine.getHistory().getUnsealedBytes()
+                        + replicas.stream()
+                                .mapToLong(replica -> replica.log.getParityBytes())
+                                .sum();
     }
 
     /** Blocks until the owner thread has filled the page. */

@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.routing;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.server.admin.format.ApiException;
@@ -28,14 +28,14 @@ public final class AdminTls {
     }
 
     /** Replaces the plain connector, if the cluster has TLS. */
-    public static void configureServer(JavalinConfig config, ClusterFile cluster, String nodeName) {
-        createContext(cluster, nodeName).ifPresent(context -> {
-            addConnector(config, context, cluster.getLogNode(nodeName));
+    public static void configureServer(JavalinConfig config, ClusterFile cluster, NodeConfig node) {
+        createContext(cluster, node.name()).ifPresent(context -> {
+            addConnector(config, context, node);
             config.routes.before(AdminTls::authenticateForwarder);
         });
     }
 
-    private static void addConnector(JavalinConfig config, SSLContext context, LogNodeConfig node) {
+    private static void addConnector(JavalinConfig config, SSLContext context, NodeConfig node) {
         SslContextFactory.Server factory = new SslContextFactory.Server();
         factory.setSslContext(context);
         factory.setIncludeProtocols(ClusterTls.PROTOCOL);
@@ -46,7 +46,7 @@ public final class AdminTls {
             https.addCustomizer(new SecureRequestCustomizer(false));
             ServerConnector connector = new ServerConnector(server, factory, new HttpConnectionFactory(https));
             connector.setHost(node.host());
-            connector.setPort(node.adminUrl().getPort());
+            connector.setPort(node.getBaseUrl().getPort());
             return connector;
         });
     }
