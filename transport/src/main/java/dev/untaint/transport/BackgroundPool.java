@@ -35,7 +35,10 @@ public final class BackgroundPool implements Background, AutoCloseable {
     public BackgroundPool(Executor owner, int parallelism) {
         this.owner = owner;
         int coreCount = Runtime.getRuntime().availableProcessors();
-        this.threadLimit = new ThreadLimit(Math.clamp(coreCount / CORES_PER_PACED_THREAD, 1, parallelism), parallelism);
+        this.threadLimit = new ThreadLimit(
+                Math.clamp(coreCount / CORES_PER_PACED_THREAD, 1, parallelism),
+                parallelism,
+                new IdleCores()::measureCount);
         this.pool = new ForkJoinPool(parallelism, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
     }
 

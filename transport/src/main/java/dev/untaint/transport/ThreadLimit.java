@@ -1,5 +1,7 @@
 package dev.untaint.transport;
 
+import java.util.function.DoubleSupplier;
+
 /**
  * How many threads a parallel phase may use, so that it takes idle cores and leaves the others to live traffic. The
  * signal is the share of their time in which the phase's threads waited for a core: see journal/repair-pacing.md.
@@ -14,11 +16,13 @@ final class ThreadLimit {
 
     private final int minCount;
     private final int maxCount;
+    private final DoubleSupplier idleCoreCount;
     private int count;
     private long windowRunNanos;
     private long windowWaitNanos;
 
-    ThreadLimit(int minCount, int maxCount) {
+    ThreadLimit(int minCount, int maxCount, DoubleSupplier idleCoreCount) {
+        this.idleCoreCount = idleCoreCount;
         this.minCount = minCount;
         this.maxCount = maxCount;
         count = maxCount;
@@ -36,10 +40,11 @@ final class ThreadLimit {
             return;
         }
         double waitShare = (double) windowWaitNanos / windowNanos;
-        if (waitShare >= MIN_CONTENDED_WAIT_SHARE) {
-            count = Math.max(minCount, (int) (count * (1 - waitShare)));
-        } else if (waitShare <= MAX_IDLE_WAIT_SHARE) {
+        // Threads that wake together also wait while other cores are idle, until the kernel has spread them.
+        if (idleCoreCount.getAsDouble() >= 1 || waitShare <= MAX_IDLE_WAIT_SHARE) {
             count = Math.min(maxCount, count + 1);
+        } else if (waitShare >= MIN_CONTENDED_WAIT_SHARE) {
+            count = Math.max(minCount, (int) (count * (1 - waitShare)));
         }
         windowRunNanos = 0;
         windowWaitNanos = 0;

@@ -27,9 +27,9 @@ final class RunControl {
     private static final long PLAN_REFRESH_MILLIS = 2_000;
 
     /** The fenced round takes about as long as the round before it. */
-    private static final long SHORT_ROUND_MILLIS = 30;
+    private static final long SHORT_ROUND_MILLIS = 50;
 
-    /** Rounds that have stopped getting shorter are accepted up to this length. */
+    /** Rounds that have stopped getting a quarter shorter are accepted up to this length. */
     private static final long ACCEPTABLE_ROUND_MILLIS = 250;
 
     /**
@@ -158,7 +158,7 @@ final class RunControl {
         } else if (phase == RunPhase.STAGE) {
             convergenceMillis += previousRoundMillis == Long.MAX_VALUE ? 0 : elapsedMillis;
             boolean converged = elapsedMillis <= SHORT_ROUND_MILLIS
-                    || (elapsedMillis >= previousRoundMillis && elapsedMillis <= ACCEPTABLE_ROUND_MILLIS)
+                    || (elapsedMillis >= previousRoundMillis / 4 * 3 && elapsedMillis <= ACCEPTABLE_ROUND_MILLIS)
                     || convergenceMillis >= MAX_CONVERGENCE_MILLIS;
             previousRoundMillis = elapsedMillis;
             startRound(converged ? RunPhase.FENCE : RunPhase.STAGE, converged ? createStamp.get() : null, nowMillis);

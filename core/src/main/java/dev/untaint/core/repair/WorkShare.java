@@ -14,6 +14,10 @@ public record WorkShare(int permille) {
         return permille == 0;
     }
 
+    public boolean isReduced() {
+        return !isIdle() && permille < FULL.permille;
+    }
+
     /** Returns the pause that must follow {@code workMillis} at full speed. */
     public long getPauseMillis(long workMillis) {
         return isIdle() ? 0 : Math.min(workMillis * (FULL.permille - permille) / permille, MAX_PAUSE_MILLIS);

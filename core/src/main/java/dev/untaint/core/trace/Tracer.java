@@ -48,6 +48,10 @@ import java.util.function.LongSupplier;
 public final class Tracer {
     private static final int WORK_PER_THREAD = 8_192;
     private static final int MEMBERS_PER_THREAD = 4_096;
+    private static final int LOAD_WORK_PER_THREAD = 32_768;
+    private static final int MAX_BATCH_SIZE = 262_144;
+    private static final int BUDGET_BYTES_PER_BATCH_MEMBER = 8_192;
+
     /** A group that finds most members also loads them all, so it must find many between two rounds of loading. */
     private static final int ACCEPTED_PER_THREAD = 16_384;
 
@@ -64,6 +68,9 @@ public final class Tracer {
     /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
 
+    private final int minBatchSize;
+    private final int maxBatchSize;
+    private int batchSize;
     private String refusal;
     private boolean closed;
 
@@ -86,6 +93,9 @@ public final class Tracer {
         markedSearch = new MarkedSearch(context);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
         this.memory = new TracerMemory(memory, context, partitions, this::getAllocatedBytes);
+        minBatchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);
+        maxBatchSize = Math.clamp(memory.getMaxBytes() / BUDGET_BYTES_PER_BATCH_MEMBER, minBatchSize, MAX_BATCH_SIZE);
+        batchSize = minBatchSize;
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
     }
 
@@ -184,7 +194,6 @@ public final class Tracer {
     }
 
     private long runPhase(long endOffset) {
-        int batchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);
         if (needsMarkedSearch()) {
             workers.enterPhase(TracePhase.SEARCH_MARKED);
             return markedSearch.searchPage();
@@ -195,17 +204,11 @@ public final class Tracer {
         }
         if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
             workers.enterPhase(TracePhase.ADD_MEMBERS);
-            MemberBatch batch = receivedBatches.removeFirst();
-            if (batch.hasStartTimes()) {
-                retention.addReceived(batch);
-            } else {
-                context.members.addReceived(batch);
-            }
-            return batch.size() / 4L + 1;
+            return addReceivedBatches();
         }
         if (getLoadableCount() > 0) {
             workers.enterPhase(TracePhase.LOAD_MEMBERS);
-            return memberLoader.loadMembers(context.members.takePending(batchSize));
+            return loadMembers();
         }
         if (context.endOffset < endOffset) {
             workers.enterPhase(TracePhase.SCAN_TAIL);
@@ -213,6 +216,33 @@ public final class Tracer {
         }
         workers.enterPhase(TracePhase.FOLD);
         return partitions.sweep(ACCEPTED_PER_THREAD * workers.getParallelism());
+    }
+
+    private long addReceivedBatches() {
+        List<MemberBatch> batches = new ArrayList<>();
+        long idCount = 0;
+        while (!receivedBatches.isEmpty() && getLoadableCount() + idCount < batchSize) {
+            MemberBatch batch = receivedBatches.removeFirst();
+            idCount += batch.size();
+            if (batch.hasStartTimes()) {
+                retention.addReceived(batch);
+            } else {
+                batches.add(batch);
+            }
+        }
+        context.members.addReceived(batches, workers);
+        return idCount / 16 + 1;
+    }
+
+    /** Among many groups, few members have a step in this one. Larger batches then share its blocks and barriers. */
+    private long loadMembers() {
+        long[] requestIds = context.members.takePending(batchSize);
+        long work = memberLoader.loadMembers(requestIds);
+        if (requestIds.length >= minBatchSize) {
+            long targetSize = (long) requestIds.length * LOAD_WORK_PER_THREAD * workers.getParallelism() / work;
+            batchSize = Math.clamp(Math.min(targetSize, 2L * batchSize), minBatchSize, maxBatchSize);
+        }
+        return work;
     }
 
     private List<TraceOutput.Chunk> createChunks(TraceInput input, boolean idle) {

@@ -13,7 +13,7 @@ final class FeedFailures {
 
     /** A null {@code failure} removes the field's. */
     void put(String key, String field, CleanValues.@Nullable EvaluationException failure) {
-        if (failure == null && !contains(key, field)) {
+        if (failure == null && (failuresByKey.isEmpty() || !contains(key, field))) {
             return;
         }
         var failures = failuresByKey.computeIfAbsent(key, _ -> new LinkedHashMap<>(2));

@@ -9,12 +9,13 @@ import dev.untaint.core.shard.stream.StreamWriter;
  * Puts live calls before the work of an activated repair. That work runs in slices, between which the event loop serves
  * the network, and it pauses while the log or the store lags. Owner thread only.
  *
- * <p>A slice lasts as long as the pause before it did, so the repair gets about half of a busy loop. During the ramp-up
- * it gets a quarter, because the calls that the fence held are due then, and compiler threads take the spare cores.
+ * <p>A slice lasts three times as long as the pause before it did, or as long once clients lose throughput. During the
+ * ramp-up the repair gets a quarter of the loop, because the calls that the fence held are due then, and compiler threads take the spare cores.
  * A further pause after each slice slows all this to the coordinator's {@link WorkShare}.
  */
 final class RepairPacer {
     private static final long RAMP_UP_MILLIS = 300;
+    private static final int FULL_SPEED_SLICE_FACTOR = 3;
     private static final int RAMP_UP_PAUSES_PER_SLICE = 3;
 
     /** A delay of 0 would run the next slice before the network is polled. */
@@ -36,10 +37,17 @@ final class RepairPacer {
 
     private static final long MAX_STORE_BACKLOG_BYTES = 8 << 20;
 
+    private enum PauseCause {
+        LIVE_CALLS,
+        LOG,
+        STORE
+    }
+
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
     private final Runnable work;
+    private final long[] pausedMillis = new long[PauseCause.values().length];
     private final long rampUpEndMillis;
     private long remainingMillis = MIN_SLICE_MILLIS;
     private long remainingUnits = RAMP_UP_SLICE_UNITS;
@@ -47,6 +55,8 @@ final class RepairPacer {
     private long sliceMillis = MIN_SLICE_MILLIS;
     private long pauseStartMillis;
     private boolean paused;
+    private PauseCause pauseCause = PauseCause.LIVE_CALLS;
+    private long workMillis;
 
     /** {@code work} goes on while {@link #hasCapacity} is true. */
     RepairPacer(RepairFollower repair, Runnable work) {
@@ -59,8 +69,10 @@ final class RepairPacer {
 
     /** Runs the work in what is left of the slice. The end of each pause does so too. */
     void resumeWork() {
-        deadlineMillis = context.getMonotonicMillis() + remainingMillis;
+        long startMillis = context.getMonotonicMillis();
+        deadlineMillis = startMillis + remainingMillis;
         work.run();
+        workMillis += context.getMonotonicMillis() - startMillis;
         remainingMillis = deadlineMillis - context.getMonotonicMillis();
     }
 
@@ -74,10 +86,13 @@ final class RepairPacer {
         long pendingRecordCount = stream.getLastPosition() - stream.getDurablePosition();
         if (remainingUnits <= 0 || nowMillis >= deadlineMillis) {
             long pauseMillis = isRampingUp(nowMillis) ? RAMP_UP_PAUSES_PER_SLICE * MIN_SLICE_MILLIS : MIN_PAUSE_MILLIS;
+            pauseCause = PauseCause.LIVE_CALLS;
             session.schedule(pauseMillis, this::endPause);
         } else if (stream.getBacklogBytes() + pendingRecordCount * RECORD_OVERHEAD_BYTES >= MAX_LOG_BACKLOG_BYTES) {
+            pauseCause = PauseCause.LOG;
             stream.runWhenDurable(stream.getDurablePosition() + 1, this::scheduleSlice);
         } else if (session.storeWriter.getBacklogBytes() >= MAX_STORE_BACKLOG_BYTES) {
+            pauseCause = PauseCause.STORE;
             session.storeWriter.awaitNextWrite(this::scheduleSlice);
         } else {
             return true;
@@ -86,6 +101,15 @@ final class RepairPacer {
         pauseStartMillis = nowMillis;
         stream.flush();
         return false;
+    }
+
+    /** A builder, because linking a concatenation would delay the first repair's end by milliseconds. */
+    CharSequence describeTimes() {
+        StringBuilder text = new StringBuilder("WORK=").append(workMillis);
+        for (PauseCause cause : PauseCause.values()) {
+            text.append(' ').append(cause).append('=').append(pausedMillis[cause.ordinal()]);
+        }
+        return text;
     }
 
     void charge(int units) {
@@ -114,8 +138,12 @@ final class RepairPacer {
     private void startSlice(long pauseMillis) {
         boolean rampingUp = isRampingUp(context.getMonotonicMillis());
         paused = false;
+        pausedMillis[pauseCause.ordinal()] += context.getMonotonicMillis() - pauseStartMillis;
+        int factor = repair.getWorkShare().isReduced() ? 1 : FULL_SPEED_SLICE_FACTOR;
         sliceMillis = Math.clamp(
-                rampingUp ? pauseMillis / RAMP_UP_PAUSES_PER_SLICE : pauseMillis, MIN_SLICE_MILLIS, MAX_SLICE_MILLIS);
+                rampingUp ? pauseMillis / RAMP_UP_PAUSES_PER_SLICE : pauseMillis * factor,
+                MIN_SLICE_MILLIS,
+                MAX_SLICE_MILLIS);
         remainingMillis = sliceMillis;
         remainingUnits = rampingUp ? RAMP_UP_SLICE_UNITS : MAX_SLICE_UNITS;
         resumeWork();

@@ -31,6 +31,7 @@ final class RepairWork {
         this.startMillis = context.getMonotonicMillis();
         this.epoch = epoch;
         this.feed = feed;
+        feed.stopPrefetch();
         pacer = new RepairPacer(repair, this::runWork);
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
@@ -70,7 +71,11 @@ final class RepairWork {
         if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone()) {
             finished = true;
             feed.close();
-            LOG.info("Applied the repair of epoch {} in {} ms", epoch, context.getMonotonicMillis() - startMillis);
+            LOG.info(
+                    "Applied the repair of epoch {} in {} ms, of which {}",
+                    epoch,
+                    context.getMonotonicMillis() - startMillis,
+                    pacer.describeTimes());
             session.stream.append(new StreamRecord.RepairFinished(epoch, repair.host.takeTimedOutRequestIds()));
             session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
             repair.onWorkFinished();

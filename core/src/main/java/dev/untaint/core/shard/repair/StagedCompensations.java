@@ -77,7 +77,7 @@ final class StagedCompensations {
     /** Adds or replaces the compensation that {@code chunk} has at {@code offset}. */
     void putEncoded(Compensation compensation, byte[] chunk, int offset) {
         if (compensation.getChangeBytes() > MAX_ENCODED_CHANGE_BYTES
-                || decoded.containsKey(compensation.key())
+                || (!decoded.isEmpty() && decoded.containsKey(compensation.key()))
                 || !encoded.tryAdd(compensation.key(), chunk, offset)) {
             putDecoded(compensation);
         }

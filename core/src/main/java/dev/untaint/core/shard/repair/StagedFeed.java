@@ -35,6 +35,7 @@ final class StagedFeed {
     private final SessionScope session;
     private final ShardContext context;
     private final StagedEffects effects;
+    private final StorePrefetch prefetch;
     private final FeedFailures failures = new FeedFailures();
     /** The first one is being staged. */
     private final ArrayDeque<byte[]> queuedChunks = new ArrayDeque<>();
@@ -52,6 +53,7 @@ final class StagedFeed {
         session = repair.session;
         context = repair.context;
         effects = new StagedEffects(context.code);
+        prefetch = new StorePrefetch(repair);
     }
 
     /** Returns the number of staged chunks. */
@@ -119,9 +121,14 @@ final class StagedFeed {
     /** Frees the disk space of a feed that has been replaced or applied. */
     void close() {
         closed = true;
+        stopPrefetch();
         if (disk != null) {
             disk.close();
         }
+    }
+
+    void stopPrefetch() {
+        prefetch.stop();
     }
 
     private void stageQueuedChunks() {
@@ -162,6 +169,7 @@ final class StagedFeed {
         for (MemberEffect effect : chunk.effects) {
             effects.add(effect, repair.effects::isKnownAsExecuted);
         }
+        prefetch.addFields(changes);
         SpilledCompensations spilled = compensations.getSpilled();
         for (DecodedChunk.Change change : changes) {
             failures.put(change.id().key(), change.id().field(), change.state().failure());

@@ -14,6 +14,8 @@ import java.util.List;
  * between parallel phases, during which tasks only read.
  */
 public final class Members {
+    private static final int MIN_TASK_IDS = 1_024;
+
     private final PageAllocator allocator;
     private final BatchSpiller spiller;
     private final RequestSet set;
@@ -62,25 +64,69 @@ public final class Members {
     }
 
     public void addReceived(MemberBatch batch) {
-        long[] ids = batch.ids();
-        long[] causes = batch.causes();
-        int size = 0;
-        while (size < ids.length && add(ids[size], causes[size])) {
-            size++;
+        addReceived(List.of(batch), new Workers(null));
+    }
+
+    /** Every group adds every member, so this runs in parallel: each task takes some stripes of the set. */
+    public void addReceived(List<MemberBatch> batches, Workers workers) {
+        long[][] ids = new long[batches.size()][];
+        boolean[][] isKnown = new boolean[batches.size()][];
+        long idCount = 0;
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = batches.get(index).ids();
+            isKnown[index] = new boolean[ids[index].length];
+            idCount += ids[index].length;
         }
-        if (size == ids.length) {
-            received.add(batch);
-            return;
+        int taskCount = Math.clamp(idCount / MIN_TASK_IDS, 1, workers.getParallelism());
+        workers.runTasks(taskCount, idCount, task -> {
+            for (int index = 0; index < ids.length; index++) {
+                addStripes(ids[index], task, taskCount, isKnown[index]);
+            }
+        });
+        for (int index = 0; index < ids.length; index++) {
+            addNewMembers(batches.get(index), isKnown[index]);
         }
-        long[] newIds = ids.clone();
-        long[] newCauses = causes.clone();
-        for (int index = size + 1; index < ids.length; index++) {
-            if (add(ids[index], causes[index])) {
-                newIds[size] = ids[index];
-                newCauses[size++] = causes[index];
+    }
+
+    private void addStripes(long[] ids, int task, int taskCount, boolean[] isKnown) {
+        long stripeMask = 0;
+        for (int stripe = task; stripe < Long.SIZE; stripe += taskCount) {
+            stripeMask |= 1L << stripe;
+        }
+        for (int index = 0; index < ids.length; index++) {
+            if (((stripeMask >>> RequestSet.getStripeIndex(ids[index])) & 1) != 0 && !set.add(ids[index])) {
+                isKnown[index] = true;
             }
         }
-        received.add(retainBatch(new MemberBatch(Arrays.copyOf(newIds, size), Arrays.copyOf(newCauses, size))));
+    }
+
+    private void addNewMembers(MemberBatch batch, boolean[] isKnown) {
+        long[] ids = batch.ids();
+        long[] causes = batch.causes();
+        long previousCount = count;
+        for (int index = 0; index < ids.length; index++) {
+            if (!isKnown[index]) {
+                addPending(ids[index], causes[index]);
+            }
+        }
+        int newCount = (int) (count - previousCount);
+        if (newCount > 0) {
+            received.add(
+                    newCount == ids.length
+                            ? batch
+                            : retainBatch(new MemberBatch(
+                                    omitKnown(ids, isKnown, newCount), omitKnown(causes, isKnown, newCount))));
+        }
+    }
+
+    private static long[] omitKnown(long[] values, boolean[] isKnown, int newCount) {
+        long[] result = new long[newCount];
+        for (int index = 0, size = 0; size < newCount; index++) {
+            if (!isKnown[index]) {
+                result[size++] = values[index];
+            }
+        }
+        return result;
     }
 
     public int getPendingCount() {
@@ -110,7 +156,6 @@ public final class Members {
 
     /** Returns the new members that were received since the last call. */
     public List<MemberBatch> drainReceived() {
-        received.removeIf(batch -> batch.size() == 0);
         List<MemberBatch> batches = List.copyOf(received);
         received.clear();
         return batches;
@@ -133,10 +178,14 @@ public final class Members {
         if (!set.add(requestId)) {
             return false;
         }
+        addPending(requestId, cause);
+        return true;
+    }
+
+    private void addPending(long requestId, long cause) {
         pendingIds.ensureCapacity(pendingEnd + 1);
         pendingIds.set(pendingEnd++, requestId);
         count++;
         markedCount += cause == MemberBatch.MARKED ? 1 : 0;
-        return true;
     }
 }
