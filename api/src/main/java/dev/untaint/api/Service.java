@@ -1,5 +1,8 @@
 package dev.untaint.api;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class Service {
+    private static final int MAX_VERSION_LENGTH = 256;
+
     private final String name;
+    private final String version;
     private final Map<String, HandlerDefinition<?, ?>> handlers;
     private final Map<String, Operation<?, ?>> operations;
     private final Map<String, EffectDefinition<?>> effects;
@@ -39,6 +46,7 @@ public final class Service {
 
     private Service(Builder builder) {
         name = builder.name;
+        version = builder.version != null ? builder.version : computeChecksum(builder.definingClass);
         handlers = copyInOrder(builder.handlers);
         operations = copyInOrder(builder.operations);
         effects = copyInOrder(builder.effects);
@@ -48,12 +56,20 @@ public final class Service {
 
     /** Starts the definition of the service {@code name}. */
     public static Builder named(String name) {
-        return new Builder(name);
+        return new Builder(
+                name,
+                StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                        .getCallerClass());
     }
 
     /** Returns the service's name. */
     public String name() {
         return name;
+    }
+
+    /** Returns the version that the history records: see {@link Builder#version}. */
+    public String version() {
+        return version;
     }
 
     /** Returns the handlers by name. */
@@ -81,6 +97,21 @@ public final class Service {
         return authenticator;
     }
 
+    /** Returns an empty string for a class that has no class file. */
+    private static String computeChecksum(Class<?> type) {
+        try (InputStream classFile =
+                type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+            if (classFile == null) {
+                return "";
+            }
+            CRC32 checksum = new CRC32();
+            checksum.update(classFile.readAllBytes());
+            return Long.toHexString(checksum.getValue());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the class file of " + type.getName(), e);
+        }
+    }
+
     private static <V> Map<String, V> copyInOrder(Map<String, V> entries) {
         return Collections.unmodifiableMap(new LinkedHashMap<>(entries));
     }
@@ -92,13 +123,29 @@ public final class Service {
         private final Map<String, Operation<?, ?>> operations = new LinkedHashMap<>();
         private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
+        private final Class<?> definingClass;
         private @Nullable Authenticator authenticator;
+        private @Nullable String version;
 
-        private Builder(String name) {
+        private Builder(String name, Class<?> definingClass) {
             if (name.isEmpty()) {
                 throw new IllegalArgumentException("service name must not be empty");
             }
             this.name = name;
+            this.definingClass = definingClass;
+        }
+
+        /**
+         * Names this version of the code, such as a commit, in at most 256 characters. The history records which
+         * version ran each step. The default is a checksum of the class that calls {@link Service#named}.
+         */
+        public Builder version(String codeVersion) {
+            if (codeVersion.length() > MAX_VERSION_LENGTH) {
+                throw new IllegalArgumentException(
+                        "version has " + codeVersion.length() + " characters; the limit is " + MAX_VERSION_LENGTH);
+            }
+            version = codeVersion;
+            return this;
         }
 
         /** Registers a query handler. */

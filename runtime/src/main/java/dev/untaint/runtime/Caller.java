@@ -8,8 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param principal whom the application has authenticated; ignored if {@code context} is present
  * @param traceparent the header of that name
  * @param context the header {@link EmbeddedShard#CONTEXT_HEADER}, which another tracked service sends
+ * @param idempotencyKey the header {@code Idempotency-Key}; ignored if {@code context} is present
  */
 public record Caller(
         String principal,
         @Nullable String traceparent,
-        @Nullable String context) {}
+        @Nullable String context,
+        @Nullable String idempotencyKey) {
+    /** Creates a caller without an idempotency key. */
+    public Caller(String principal, @Nullable String traceparent, @Nullable String context) {
+        this(principal, traceparent, context, null);
+    }
+}

@@ -10,6 +10,7 @@ import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
 import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.runtime.json.StoredJson;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
@@ -60,7 +61,8 @@ public final class EmbeddedShard implements AutoCloseable {
                 handler.name(),
                 CallRequest.checkPrincipal(caller.principal()),
                 CallRequest.parseTraceId(caller.traceparent()),
-                JsonCodec.encode(input));
+                StoredJson.encode(input, handler.inputType()),
+                caller.idempotencyKey());
         CallResponse response;
         try {
             response = server.submit(request, caller.context(), handler instanceof QueryRef)

@@ -95,7 +95,12 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         runningCallCount++;
         shards.submit(
                 new IngressRequest(
-                        request.key(), request.handler(), request.principal(), request.traceId(), request.body()),
+                        request.key(),
+                        request.handler(),
+                        request.principal(),
+                        request.traceId(),
+                        request.body(),
+                        request.idempotencyKey()),
                 response -> {
                     runningCallCount--;
                     respond.accept(toCallResponse(

@@ -122,6 +122,7 @@ public final class Simulation {
                 cluster,
                 new ReferenceModel(cluster),
                 calls,
+                clients.getRequests(),
                 clients.getRequests().stream()
                         .filter(ClientRequest::isAcknowledged)
                         .toList(),

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A child request debits {@code A}, and calls {@code B} to credit it. Only a crash in mid-call separates the two. */
+/** A child request debits {@code A}, and calls {@code B} to credit it. No fault separates the two. */
 class ChildCallsTest {
     private static final long OUTAGE_MILLIS = 40_000;
 
@@ -52,7 +52,7 @@ class ChildCallsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {CallMessage.LinkInvoke.class, CallMessage.Reply.class, CallMessage.LinkState.class})
+    @ValueSource(classes = {CallMessage.ResumableInvoke.class, CallMessage.Reply.class, CallMessage.MissingCalls.class})
     void lostMessageIsSentAgain(Class<?> type) {
         Scenario.Hold hold = scenario.holdMessages(envelope -> type.isInstance(envelope.message()));
         sendTransfer(0, 0);
@@ -76,7 +76,7 @@ class ChildCallsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"s0", "s1", "s0 s1"})
-    void gracefulStopLetsRunningChildEnd(String services) {
+    void childOutlastsGracefulStop(String services) {
         sendTransfer(services.equals("s1") ? 0 : 25_000, 25_000);
         scenario.runFor(500);
         List<ServiceKey> stopped =
@@ -88,15 +88,14 @@ class ChildCallsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void childThatCrashInterruptsIsListedDurably(boolean calleeCrashes) {
+    void childThatCrashInterruptsIsResumed(boolean calleeCrashes) {
         sendTransfer(0, 5_000);
         scenario.runFor(500);
+
         crashAndWipe(calleeCrashes ? B : A);
         crashAndWipe(A);
-        assertThat(scenario.getShard(A).getNewestInstance().shard().getMetrics())
-                .extracting("interruptedChildren", "pendingSends")
-                .containsExactly(1L, 0L);
-        scenario.assertPromisesHold();
+
+        assertTransferCount(1);
     }
 
     private void sendTransfer(long callerSleepMillis, long calleeSleepMillis) {
@@ -125,7 +124,7 @@ class ChildCallsTest {
         scenario.runFor(15_000);
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(-expected));
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(expected));
-        assertThat(scenario.listDurableRecords(A, StreamRecord.SendInterrupted.class))
+        assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
                 .isEmpty();
         scenario.assertPromisesHold();
     }

@@ -89,7 +89,7 @@ class PlantedBugTest {
                 "P2",
                 "LATE_STEP",
                 plantFilter(envelope -> envelope.message() instanceof StreamMessage.LookupResult result
-                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0]))
+                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0], 0))
                         : envelope));
     }
 

@@ -28,7 +28,8 @@ final class Tampering {
                         reply.callCount(),
                         reply.pausedMillis(),
                         reply.saturated(),
-                        reply.mayHaveOutputs()));
+                        reply.mayHaveOutputs(),
+                        reply.timestamp()));
             case CallMessage.ForwardReply reply ->
                 envelope.withMessage(new CallMessage.ForwardReply(
                         reply.callId(), reply.outcome(), reply.requestId(), epoch, reply.underRepair(), reply.body()));
@@ -50,7 +51,8 @@ final class Tampering {
                 invoke.queryHandler(),
                 true,
                 invoke.input(),
-                invoke.callBudget()));
+                invoke.callBudget(),
+                invoke.timestamp()));
     }
 
     static Envelope removeFeedItems(Envelope envelope, Class<? extends FeedItem> type) {

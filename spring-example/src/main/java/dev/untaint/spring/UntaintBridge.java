@@ -60,7 +60,8 @@ class UntaintBridge implements AutoCloseable {
         Caller caller = new Caller(
                 user == null ? "" : user.getName(),
                 request.getHeader("traceparent"),
-                request.getHeader(EmbeddedShard.CONTEXT_HEADER));
+                request.getHeader(EmbeddedShard.CONTEXT_HEADER),
+                request.getHeader("Idempotency-Key"));
         try {
             EmbeddedShard.Result<O> result = shard.call(caller, handler, key, input);
             return ResponseEntity.ok()

@@ -138,10 +138,11 @@ public final class Topology {
      * if this topology is older than that shard.
      */
     public int followSplits(int shardId, String key) {
-        if (splitsBySource.isEmpty()) {
-            return shardId;
-        }
-        int hash = getSplitHash(key);
+        return splitsBySource.isEmpty() ? shardId : followSplits(shardId, getSplitHash(key));
+    }
+
+    /** Like {@link #followSplits(int, String)}, for a key's {@link #getSplitHash split hash}. */
+    public int followSplits(int shardId, int hash) {
         int ownerId = shardId;
         for (SplitShard split; (split = findSplit(ownerId, hash)) != null; ) {
             ownerId = split.shardId();

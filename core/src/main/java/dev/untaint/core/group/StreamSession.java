@@ -277,6 +277,10 @@ final class StreamSession {
                                         || closure.contains(item.request().id()))))
                 .mapToLong(item -> item.request().id())
                 .toArray();
-        term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds));
+        int expiredEpoch = lookup.epoch();
+        for (Closure closure : closures.reversed()) {
+            expiredEpoch -= closure.epoch() == expiredEpoch ? 1 : 0;
+        }
+        term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds, expiredEpoch));
     }
 }

@@ -1,18 +1,29 @@
 package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.CallId;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The messages among shards. Each may be lost or reordered. No call id is sent twice. Tags 64-127. */
+/** The messages among shards. Each may be lost or reordered.  Tags 64-127. */
 public sealed interface CallMessage extends ShardMessage {
     /** A message that the receiving shard answers. */
     sealed interface Request extends CallMessage {}
 
     /** A client's request, on its way to the owner of its key. */
     @Tag(64)
-    record Forward(long callId, String key, String handler, String principal, TraceId traceId, byte[] input)
+    record Forward(
+            long callId,
+            String key,
+            String handler,
+            String principal,
+            TraceId traceId,
+            byte[] input,
+            @Nullable String idempotencyKey)
             implements Request {}
 
     /**
@@ -23,6 +34,7 @@ public sealed interface CallMessage extends ShardMessage {
      * @param callerConfirmed whether the records of all steps that led to this call are durable; if false, the callee
      *     records no write before a {@link CallerConfirm}
      * @param callBudget how many further calls the callee's subtree may make
+     * @param timestamp of the sender's hybrid logical clock, as in a reply and a delivery; 0 in a query
      */
     @Tag(65)
     record Invoke(
@@ -35,7 +47,8 @@ public sealed interface CallMessage extends ShardMessage {
             boolean queryHandler,
             boolean callerConfirmed,
             byte[] input,
-            int callBudget)
+            int callBudget,
+            long timestamp)
             implements Request {}
 
     /**
@@ -59,7 +72,8 @@ public sealed interface CallMessage extends ShardMessage {
             int callCount,
             long pausedMillis,
             boolean saturated,
-            boolean mayHaveOutputs)
+            boolean mayHaveOutputs,
+            long timestamp)
             implements CallMessage {}
 
     /** The response to a {@link Forward}. */
@@ -97,12 +111,15 @@ public sealed interface CallMessage extends ShardMessage {
             String handler,
             byte[] input,
             long dueMillis,
-            long watermarkMillis)
+            long watermarkMillis,
+            long timestamp,
+            @Nullable KeyedRun keyedRun)
             implements Request {}
 
     /** The child request has ended, and will never start again. */
     @Tag(71)
-    record ChildEnded(long childId, Outcome outcome, boolean saturated) implements CallMessage {}
+    record ChildEnded(long childId, Outcome outcome, boolean saturated, String interruptionReason)
+            implements CallMessage {}
 
     /** A call that has not started, passed on by a former owner of its key. The replies go to {@code senderNodeId}. */
     @Tag(90)
@@ -112,41 +129,38 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(91)
     record RedirectedForward(int senderNodeId, Forward forward) implements Request {}
 
-    /**
-     * The caller's state of the link that carries the calls of its child requests to the receiver.
-     *
-     * @param sessionId identifies the caller's side of the link
-     * @param sequence every call with a lower id is settled, unless it is in the ascending {@code openCallIds}
-     * @param closedLinkId a link on which the caller opens no more calls
-     */
+    /** Asks which of the sender's attempts of resumable calls the receiver does not run. */
     @Tag(74)
-    record LinkSync(long sessionId, long sequence, long[] openCallIds, long closedLinkId) implements Request {}
+    record PollCalls(long[] callIds) implements Request {}
+
+    @Tag(75)
+    record MissingCalls(long[] callIds) implements CallMessage {}
 
     /**
-     * The answer to a {@link LinkSync}.
+     * An attempt of a call in a child request, or in a command with an idempotency key. It may be sent any number of
+     * times, and gets a confirmed {@link Reply}, or {@link Deferred}.
      *
-     * @param linkId changes when the sender has forgotten the link's calls
-     * @param missingCallIds open calls that have not arrived
+     * @param attemptTimestamp no later {@link OwnersEnded} about the caller has a lower timestamp
      */
-    @Tag(75)
-    record LinkState(long sessionId, long sequence, long linkId, long[] missingCallIds, boolean closed)
-            implements CallMessage {}
-
-    /** A call of a child request. It gets a confirmed {@link Reply}, or {@link Deferred}. */
     @Tag(76)
-    record LinkInvoke(long linkId, Invoke invoke) implements Request {}
+    record ResumableInvoke(
+            Invoke invoke,
+            int callerSplitHash,
+            long attemptTimestamp,
+            @Nullable KeyedRun keyedRun) implements Request {}
 
-    /** The call has no recorded step, and never will under this id. */
+    /** The attempt has ended, but not the call. The next attempt needs a timestamp above {@code attemptWatermark}. */
     @Tag(77)
-    record Deferred(long callId, String reason) implements CallMessage {}
+    record Deferred(long callId, String reason, long attemptWatermark) implements CallMessage {}
 
-    /** The sender stops, and asks for a {@link LinkSync}. */
+    /** Asks which of these resumable calls the receiver will never repeat. */
     @Tag(78)
-    record LinkClosed(long linkId) implements CallMessage {}
+    record CheckOwners(List<OwnedCall> calls) implements Request {}
 
-    /** The sender stops once the child requests with the ascending {@code requestIds} have ended. */
+    record OwnedCall(CallId id, int callerSplitHash) {}
+
     @Tag(79)
-    record Stopping(long[] requestIds) implements CallMessage {}
+    record OwnersEnded(List<CallId> ids, long timestamp) implements CallMessage {}
 
     /** The child request will not end soon. Its sender delivers others meanwhile, and this one again later. */
     @Tag(80)

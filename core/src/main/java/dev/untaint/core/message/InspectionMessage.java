@@ -2,6 +2,7 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ChildSummary;
+import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.List;
@@ -41,7 +42,8 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** {@code nextAfterId} is 0 on the last page, which also has a bounded number of the waiting children. */
     @Tag(117)
-    record ChildList(long inspectionId, List<ChildSummary> interrupted, long nextAfterId, List<WaitingChild> waiting)
+    record ChildList(
+            long inspectionId, List<InterruptedRequest> interrupted, long nextAfterId, List<WaitingChild> waiting)
             implements Answer {}
 
     /** Removes interrupted children from the list, durably. */

@@ -79,13 +79,13 @@ public final class MessagePolicy {
     private boolean isCallPermitted(int senderId, int receiverId, CallMessage message) {
         return switch (message) {
             case CallMessage.Invoke _, CallMessage.Probe _, CallMessage.ProbeReply _ -> true;
-            // These apply only to their sender's own link, or its own stop.
-            case CallMessage.LinkSync _,
-                    CallMessage.LinkState _,
-                    CallMessage.LinkInvoke _,
+            // These apply only to the calls between their sender and their receiver.
+            case CallMessage.PollCalls _,
+                    CallMessage.MissingCalls _,
+                    CallMessage.ResumableInvoke _,
                     CallMessage.Deferred _,
-                    CallMessage.LinkClosed _,
-                    CallMessage.Stopping _ -> true;
+                    CallMessage.CheckOwners _,
+                    CallMessage.OwnersEnded _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);

@@ -232,8 +232,9 @@ public sealed interface StreamMessage extends ShardMessage {
     /** {@code epoch} is the command's own: only later repairs are searched. */
     record LookupItem(RequestInfo request, int epoch) {}
 
+    /** The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. */
     @Tag(12)
-    record LookupResult(long lookupId, long[] undoneRequestIds) implements FromGroup {}
+    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch) implements FromGroup {}
 
     /**
      * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after

@@ -1,6 +1,11 @@
 package dev.untaint.core.record;
 
+import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Tag;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
 
 /** Who repeats a resumable call until it has ended. */
 public sealed interface CallOwner {
@@ -19,5 +24,21 @@ public sealed interface CallOwner {
 
     /** A client. The first two components are a digest of the idempotency key, the principal and the target. */
     @Tag(2)
-    record Client(long digestHigh, long digestLow, long inputDigest) implements CallOwner {}
+    record Client(long digestHigh, long digestLow, long inputDigest) implements CallOwner {
+        public static Client create(String idempotencyKey, String principal, String key, String handler, byte[] input) {
+            ByteWriter identity = new ByteWriter();
+            List.of(idempotencyKey, principal, key, handler).forEach(identity::writeString);
+            ByteBuffer digest = computeDigest(identity.toByteArray());
+            return new Client(
+                    digest.getLong(), digest.getLong(), computeDigest(input).getLong());
+        }
+
+        private static ByteBuffer computeDigest(byte[] bytes) {
+            try {
+                return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
+            } catch (NoSuchAlgorithmException error) {
+                throw new IllegalStateException("this JDK lacks SHA-256", error);
+            }
+        }
+    }
 }

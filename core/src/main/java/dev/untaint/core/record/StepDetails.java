@@ -33,5 +33,5 @@ public record StepDetails(
      * @param outputIndex the number of the step's earlier sends and emits
      * @param withheld the ops lack the emit, and the handler got {@code effectId}
      */
-    public record PairedEmit(int outputIndex, long effectId, boolean withheld) {}
+    public record PairedEmit(int outputIndex, long effectId, boolean withheld, boolean samePayload) {}
 }

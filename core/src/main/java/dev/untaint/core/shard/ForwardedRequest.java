@@ -13,7 +13,7 @@ public final class ForwardedRequest extends PendingReplies.Entry {
 
     public ForwardedRequest(
             int ownerId, IngressRequest request, boolean command, Consumer<IngressResponse> onResponse) {
-        super(ownerId, command, !command);
+        super(ownerId, command, !command || request.idempotencyKey() != null);
         this.request = request;
         this.onResponse = onResponse;
     }
@@ -32,7 +32,13 @@ public final class ForwardedRequest extends PendingReplies.Entry {
     @Override
     protected CallMessage createMessage(long callId) {
         return new CallMessage.Forward(
-                callId, request.key(), request.handler(), request.principal(), request.traceId(), request.input());
+                callId,
+                request.key(),
+                request.handler(),
+                request.principal(),
+                request.traceId(),
+                request.input(),
+                request.idempotencyKey());
     }
 
     @Override

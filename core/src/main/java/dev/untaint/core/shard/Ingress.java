@@ -27,12 +27,18 @@ final class Ingress {
     private record Forwarded(int senderNodeId, CallMessage.Forward message) {}
 
     private final class Client implements Origin {
+        final IngressRequest request;
         final ConcurrencyLimiter limiter;
         final Consumer<IngressResponse> onResponse;
         final @Nullable Forwarded forwarded;
         final long startMillis = context.getMonotonicMillis();
 
-        Client(ConcurrencyLimiter limiter, Consumer<IngressResponse> onResponse, @Nullable Forwarded forwarded) {
+        Client(
+                IngressRequest request,
+                ConcurrencyLimiter limiter,
+                Consumer<IngressResponse> onResponse,
+                @Nullable Forwarded forwarded) {
+            this.request = request;
             this.limiter = limiter;
             this.onResponse = onResponse;
             this.forwarded = forwarded;
@@ -62,11 +68,7 @@ final class Ingress {
             if (forwarded != null) {
                 session.send(ownerId, new CallMessage.RedirectedForward(forwarded.senderNodeId, forwarded.message));
             } else {
-                RequestInfo info = call.request;
-                forward(
-                        new IngressRequest(call.key, call.handler, info.principal(), info.traceId(), call.input),
-                        ownerId,
-                        onResponse);
+                forward(request, ownerId, onResponse);
             }
         }
     }
@@ -91,7 +93,12 @@ final class Ingress {
     void onForward(int senderNodeId, CallMessage.Forward forward) {
         accept(
                 new IngressRequest(
-                        forward.key(), forward.handler(), forward.principal(), forward.traceId(), forward.input()),
+                        forward.key(),
+                        forward.handler(),
+                        forward.principal(),
+                        forward.traceId(),
+                        forward.input(),
+                        forward.idempotencyKey()),
                 response -> session.send(
                         senderNodeId,
                         new CallMessage.ForwardReply(
@@ -165,8 +172,8 @@ final class Ingress {
             context.count(Counter.REQUESTS_ADMITTED);
             budget.countRequest(1, request.input().length);
             RequestInfo info = new RequestInfo(Ids.NONE, Ids.NONE, request.principal(), request.traceId());
-            Client client = new Client(limiter, onResponse, forwarded);
-            session.calls.runner.startRoot(new Call(
+            Client client = new Client(request, limiter, onResponse, forwarded);
+            Call call = new Call(
                     client,
                     info,
                     Call.NO_EPOCH,
@@ -174,7 +181,11 @@ final class Ingress {
                     request.key(),
                     request.handler(),
                     request.input(),
-                    handler.query()));
+                    handler.query());
+            if (request.idempotencyKey() != null && !handler.query()) {
+                call.setIdempotencyKey(request.idempotencyKey());
+            }
+            session.calls.runner.startRoot(call);
         }
     }
 

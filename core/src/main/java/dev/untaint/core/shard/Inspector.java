@@ -72,10 +72,7 @@ final class Inspector {
 
     private void awaitFlush(long position, long deadlineMillis, boolean answersAtDeadline, Runnable action) {
         boolean expired = context.getMonotonicMillis() >= deadlineMillis;
-        // The applied position is 0 from a recovery until the next write.
-        boolean stored = session.storeWriter.getAppliedPosition() >= position
-                || (session.stream.isDurable(position) && session.storeWriter.getBacklogBytes() == 0);
-        if (stored || (expired && answersAtDeadline)) {
+        if (session.isStored(position) || (expired && answersAtDeadline)) {
             session.stream.runWhenDurable(position, action);
         } else if (expired) {
             activeCount--;

@@ -5,7 +5,6 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.shard.call.CallComponents;
-import dev.untaint.core.shard.call.IncomingLinks;
 import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.outbox.Outbox;
@@ -54,7 +53,6 @@ final class Session extends SessionScope {
             ShardContext context,
             StoreWriter storeWriter,
             FeedStore feedStore,
-            IncomingLinks incomingLinks,
             Consumer<RuntimeException> onCorruption) {
         super(context, storeWriter, onCorruption);
         lastServingMillis = context.getMonotonicMillis();
@@ -64,7 +62,7 @@ final class Session extends SessionScope {
         outbox = new Outbox(this, context, upcalls);
         effects = new Effects(this, context, upcalls);
         repair = new RepairFollower(this, context, upcalls, feedStore, cache, outbox, effects);
-        calls = new CallComponents(this, context, incomingLinks, cache, outbox, effects, repair);
+        calls = new CallComponents(this, context, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
         inspector = new Inspector(this, context);
     }
@@ -106,7 +104,8 @@ final class Session extends SessionScope {
     }
 
     private void finishRecovery(RecoveredState state) {
-        calls.policy.resubmitter.restore(state);
+        clock.restore(state);
+        calls.restore(state);
         recovered = true;
         repair.restore(state);
     }
@@ -169,8 +168,8 @@ final class Session extends SessionScope {
         calls.queryBuffer.onTick(nowMillis);
         outbox.onTick(nowMillis);
         calls.inbox.markers.onTick(nowMillis);
-        calls.outgoingLinks.onTick(nowMillis);
-        calls.stop.onTick(nowMillis);
+        calls.outgoingAttempts.onTick(nowMillis);
+        calls.trimJournal(nowMillis);
         effects.onTick(nowMillis);
         repair.lookups.onTick(nowMillis);
         repair.onTick(nowMillis);
@@ -195,13 +194,13 @@ final class Session extends SessionScope {
             case CallMessage.Probe _ -> send(senderNodeId, new CallMessage.ProbeReply());
             case CallMessage.ProbeReply _ -> calls.pendingReplies.onProbeReply(senderNodeId);
             case CallMessage.Refused refused -> calls.pendingReplies.onRefused(senderNodeId, refused);
-            case CallMessage.LinkSync sync -> calls.incomingLinks.onSync(senderNodeId, sync);
-            case CallMessage.LinkState state -> calls.outgoingLinks.onLinkState(senderNodeId, state);
-            case CallMessage.LinkInvoke(long linkId, var invoke) ->
-                calls.incomingCalls.onLinkInvoke(senderNodeId, linkId, invoke);
-            case CallMessage.Deferred deferred -> calls.outgoingLinks.onDeferred(senderNodeId, deferred);
-            case CallMessage.LinkClosed(long linkId) -> calls.outgoingLinks.onLinkClosed(senderNodeId, linkId);
-            case CallMessage.Stopping(long[] requestIds) -> calls.stop.onAnnouncement(senderNodeId, requestIds);
+            case CallMessage.ResumableInvoke invoke -> calls.incomingAttempts.onInvoke(senderNodeId, invoke);
+            case CallMessage.PollCalls(long[] callIds) -> calls.incomingAttempts.onPoll(senderNodeId, callIds);
+            case CallMessage.MissingCalls(long[] callIds) ->
+                calls.outgoingAttempts.onMissingCalls(senderNodeId, callIds);
+            case CallMessage.Deferred deferred -> calls.outgoingAttempts.onDeferred(senderNodeId, deferred);
+            case CallMessage.CheckOwners check -> calls.cleaner.onCheckOwners(senderNodeId, check.calls());
+            case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
             case CallMessage.Deliver delivery -> calls.inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);

@@ -14,7 +14,6 @@ import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.call.GracefulStop;
-import dev.untaint.core.shard.call.IncomingLinks;
 import dev.untaint.core.shard.call.PendingReplies;
 import dev.untaint.core.shard.repair.FeedStore;
 import dev.untaint.core.shard.stream.Counter;
@@ -79,7 +78,6 @@ public final class Shard {
     private final ReceiptKeeper receipts;
     private final long processId;
 
-    private IncomingLinks incomingLinks;
     private Session session;
     /** Present in the phase STANDBY. */
     private @Nullable Standby standby;
@@ -117,10 +115,9 @@ public final class Shard {
         context = new ShardContext(info, topology, options, environment, store, code);
         this.feedStore = new FeedStore(context, feedStore);
         storeWriter = new StoreWriter(context, this::rebuildStore);
-        incomingLinks = new IncomingLinks(context);
         receipts = new ReceiptKeeper(context, storeWriter);
         processId = environment.random().nextLong();
-        session = new Session(context, storeWriter, this.feedStore, incomingLinks, this::rebuildStore);
+        session = new Session(context, storeWriter, this.feedStore, this::rebuildStore);
         context.events.setRecovery(() -> restartSession("has failed with an internal error"));
     }
 
@@ -172,8 +169,7 @@ public final class Shard {
             session.calls.pendingReplies.onDisconnect(nodeId);
             session.calls.incomingCalls.onDisconnect(nodeId);
             session.outbox.onDisconnect(nodeId);
-            session.calls.outgoingLinks.onDisconnect(nodeId);
-            incomingLinks.onDisconnect(nodeId);
+            session.calls.outgoingAttempts.onDisconnect(nodeId);
         });
     }
 
@@ -183,7 +179,7 @@ public final class Shard {
             context.events.execute(() -> {
                 session.calls.pendingReplies.onOwnerChanged(shardId);
                 session.outbox.onDisconnect(shardId);
-                session.calls.outgoingLinks.onDisconnect(shardId);
+                session.calls.outgoingAttempts.onDisconnect(shardId);
             });
         }
     }
@@ -324,7 +320,7 @@ public final class Shard {
                 session.calls.runner.getCallCount(),
                 session.outbox.getPendingCount(),
                 session.outbox.getWaitingCount(CallMessage.WaitCause.BLOCKED),
-                session.calls.outgoingLinks.getWaitingCount(),
+                session.calls.outgoingAttempts.getWaitingCount(),
                 session.outbox.interruptedChildren.getCount(),
                 session.effects.getPendingCount(),
                 session.effects.holds.getHeldCount(),
@@ -355,7 +351,7 @@ public final class Shard {
             requestStream();
         } else if (phase == Phase.DRAINING) {
             continueDrain(now);
-        } else if (phase == Phase.RELEASING && (expired || (incomingLinks.close(now) && session.stream.isReleased()))) {
+        } else if (phase == Phase.RELEASING && (expired || session.stream.isReleased())) {
             restartSession("has moved");
         }
     }
@@ -369,7 +365,6 @@ public final class Shard {
     private void releaseStream(String reason) {
         session.close(reason);
         session.calls.queryBuffer.flush();
-        incomingLinks.close(context.getMonotonicMillis());
         session.stream.release();
         enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
     }
@@ -546,10 +541,8 @@ public final class Shard {
         try {
             session.close(reason);
         } finally {
-            if (phase == Phase.RELEASING) {
-                incomingLinks = new IncomingLinks(context);
-            }
-            session = new Session(context, storeWriter, feedStore, incomingLinks, this::rebuildStore);
+
+            session = new Session(context, storeWriter, feedStore, this::rebuildStore);
             standby = null;
             openSequence++;
             if (phase == Phase.STANDBY || phase == Phase.RELEASING) {

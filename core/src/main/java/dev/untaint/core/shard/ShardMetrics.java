@@ -7,7 +7,7 @@ import java.util.Map;
  * A snapshot of a shard's counters and gauges.
  *
  * @param blockedSends child requests whose receiver lacks their handler, a callee or capacity
- * @param waitingCalls calls of child requests whose callee is down, or lacks their handler
+ * @param waitingCalls resumable calls whose callee is down, or lacks their handler
  * @param logBacklogBytes records that are not yet durable
  */
 public record ShardMetrics(

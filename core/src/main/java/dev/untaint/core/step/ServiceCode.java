@@ -12,6 +12,11 @@ public interface ServiceCode extends Operations {
     /** Returns null if the service has no handler {@code name}. */
     @Nullable HandlerInfo findHandler(String name);
 
+    /** Identifies the code, for the history. */
+    default String getVersion() {
+        return "";
+    }
+
     default ServiceTraits getTraits() {
         return ServiceTraits.EMPTY;
     }

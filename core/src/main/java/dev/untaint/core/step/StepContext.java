@@ -12,7 +12,7 @@ import java.util.NavigableMap;
  * too, and the call fails when the step ends. Byte arrays are shared, so neither side may change them.
  */
 public interface StepContext {
-    /** Returns the results of the previous step's {@link StepResult.Call}, in order; else an empty list. */
+    /** Returns the results of the previous step's {@link StepResult.Call}, or the event of its await; else nothing. */
     List<CallOutput> getCallOutputs();
 
     /**

@@ -46,6 +46,7 @@ public final class StepExecutor implements StepContext {
     /** The UTF-8 length of the field name of the current op. */
     private int fieldNameBytes;
 
+    private boolean timeRead;
     private boolean closed;
 
     /** {@code blind} if the value does not depend on the field's value before the step. */
@@ -97,6 +98,15 @@ public final class StepExecutor implements StepContext {
         return observations;
     }
 
+    public synchronized boolean hasReadTime() {
+        return timeRead;
+    }
+
+    /** Returns what the step counts against {@link Limits#maxStepBytes}. */
+    public synchronized long getRecordBytes() {
+        return recordBytes;
+    }
+
     /** Returns whether the step writes, sends or emits. */
     public synchronized boolean hasOutputs() {
         for (Op op : ops) {
@@ -126,7 +136,8 @@ public final class StepExecutor implements StepContext {
     }
 
     @Override
-    public long getTimeMillis() {
+    public synchronized long getTimeMillis() {
+        timeRead = true;
         return parameters.timeMillis();
     }
 
@@ -210,12 +221,17 @@ public final class StepExecutor implements StepContext {
     @Override
     public long emit(String type, byte[] payload, long delayMillis) {
         return runCommandOp(() -> {
-                    limits.checkInput("payload", payload);
-                    Op.Emit op = new Op.Emit(createId(delayMillis), type, payload, delayMillis);
-                    long bytes = (long) type.length() + payload.length;
-                    return sink.allowsEmit(op) ? addOp(op, bytes) : countOp(op, bytes);
-                })
-                .effectId();
+            limits.checkInput("payload", payload);
+            Op.Emit op = countOp(
+                    new Op.Emit(createId(delayMillis), type, payload, delayMillis),
+                    (long) type.length() + payload.length);
+            long replacementId = sink.withholdEmit(op);
+            if (replacementId != Ids.NONE) {
+                return replacementId;
+            }
+            ops.add(op);
+            return op.effectId();
+        });
     }
 
     @Override

@@ -22,9 +22,14 @@ public sealed interface StepResult {
 
     /**
      * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step
-     * starts when the host runs its argument there, which it must do in a bounded time.
+     * starts when the host passes an event to its argument there, which it must do in a bounded time. The event is
+     * recorded. A step that runs again gets the recorded one, and {@code start} does not run.
      */
-    record Await(Consumer<Runnable> start) implements StepResult {}
+    record Await(Consumer<Consumer<CallOutput>> start) implements StepResult {
+        /** The event of a resumed call whose earlier attempt has not recorded one. */
+        public static final CallOutput LOST = CallOutput.createFailure(
+                Outcome.OUTCOME_UNKNOWN, "a failure has interrupted an HTTP call, which is not sent again");
+    }
 
     /** See {@link StepContext#needsConfirmations}. */
     record AwaitConfirmations() implements StepResult {}

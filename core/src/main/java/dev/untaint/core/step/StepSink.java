@@ -1,5 +1,6 @@
 package dev.untaint.core.step;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 
 /** Takes the outputs of one step. A check fails the step by throwing {@link StepException}. */
@@ -11,9 +12,9 @@ public interface StepSink {
 
     default void checkWrite(Op.Write write) {}
 
-    /** Returns false to leave {@code emit} out of the step's ops. */
-    default boolean allowsEmit(Op.Emit emit) {
-        return true;
+    /** Returns 0 to add {@code emit} to the step's ops, and otherwise the effect id that the handler gets instead. */
+    default long withholdEmit(Op.Emit emit) {
+        return Ids.NONE;
     }
 
     /** The handler has ended the step, whose {@link StepExecutor} has the ops. */

@@ -150,7 +150,7 @@ public final class JournalLayout {
         for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
             sink.accept(new Mutation(
                     appendIds(prefix, paired.effectId(), run.requestId()),
-                    KeyedEffect.CODEC.encode(new KeyedEffect(step.key(), "", 0))));
+                    KeyedEffect.CODEC.encode(KeyedEffect.createPairing(step.key(), paired.samePayload()))));
         }
     }
 

@@ -40,7 +40,7 @@ class StepFormatTest {
                         false,
                         null,
                         null,
-                        List.of(new StepDetails.PairedEmit(0, 9, true)),
+                        List.of(new StepDetails.PairedEmit(0, 9, true, false)),
                         new KeyedRun(ID - 3, ID - 1),
                         new ResumePoint(new CallOwner.Caller(3, 4, -5), 1, 2, true, 6, fields)),
                 new StepDetails(0, new byte[20_000], List.of(), false, Outcome.OK, null, List.of(), null, null),
@@ -71,8 +71,8 @@ class StepFormatTest {
         assertThat(HexFormat.of()
                         .formatHex(StreamRecord.CODEC.encode(
                                 createStep(createDetails().findFirst().orElseThrow()))))
-                .isEqualTo("7f80020400f401000000040103616e6e0131016b01680285402ee7040201010208feffffff0207"
-                        + "010501030000000100120102040d0304000000fbffffff020600000001016101080100016107");
+                .isEqualTo("7f80020400f401000000040103616e6e0131016b01680285402fe7040201010208feffffff0207"
+                        + "01050103000000010012010002040d0304000000fbffffff020600000001016101080100016107");
     }
 
     @ParameterizedTest

@@ -54,7 +54,9 @@ class CallsTest extends ShardFixture {
         service.define("root", _ -> createCall("local", "k", "fork"), _ -> DONE);
         assertThat(getOutcome(submit("k", "root"))).isEqualTo(Outcome.OK);
         advance(100);
-        assertThat(getSteps()).extracting(StreamRecord.Step::callPath).containsExactly("", "0.0", "0.1", "0.2", "");
+        assertThat(getSteps())
+                .extracting(StreamRecord.Step::callPath)
+                .containsExactly("", "0.0", "0.1", "0.2", "0", "");
         assertThat(getSteps().getLast().outcome()).isEqualTo(Outcome.OK);
         assertThat(takeMessages(CallMessage.class)).isEmpty();
     }
@@ -100,7 +102,8 @@ class CallsTest extends ShardFixture {
         });
         submit("k", "increment");
         assertThat(getOutcome(submit("k", "fail"))).isEqualTo(Outcome.HANDLER_FAILED);
-        assertThat(getSteps().getLast().ops()).containsExactly(new Op.AtLeast("guard", 3, false), new Op.Get("n", 1));
+        assertThat(getSteps().getLast().ops())
+                .containsExactly(new Op.AtLeast("guard", 3, false), new Op.Get("n", FIRST_STEP_POSITION));
         assertValue("k", 1);
         assertThat(service.executions).isEmpty();
     }

@@ -33,7 +33,7 @@ class ChildRequestsTest extends ShardFixture {
                 .extracting(CallMessage.Deliver::request)
                 .containsExactly(child, child);
 
-        receiveFromRemote(new CallMessage.ChildEnded(child.id(), Outcome.HANDLER_FAILED, false));
+        receiveFromRemote(new CallMessage.ChildEnded(child.id(), Outcome.HANDLER_FAILED, false, ""));
         advance(100);
         assertThat(shard.getMetrics().counters()).containsEntry(Counter.CHILDREN_FAILED, 1L);
         assertThat(group.summary.pendingSends()).isZero();
@@ -131,7 +131,7 @@ class ChildRequestsTest extends ShardFixture {
         var deliveries = takeMessages(CallMessage.Deliver.class);
         assertThat(deliveries).hasSize(512);
         receiveFromRemote(
-                new CallMessage.ChildEnded(deliveries.getFirst().request().id(), Outcome.OK, false));
+                new CallMessage.ChildEnded(deliveries.getFirst().request().id(), Outcome.OK, false, ""));
         assertThat(getOutcome(submit("k", "flood"))).isEqualTo(Outcome.OK);
         advance(100);
         assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OVERLOADED);
@@ -150,6 +150,6 @@ class ChildRequestsTest extends ShardFixture {
 
     private CallMessage.Deliver createDelivery() {
         long now = process.getWallMillis();
-        return new CallMessage.Deliver(createRemoteRequest(false), 0, "k", "increment", NO_INPUT, now, now);
+        return new CallMessage.Deliver(createRemoteRequest(false), 0, "k", "increment", NO_INPUT, now, now, 0, null);
     }
 }

@@ -31,7 +31,7 @@ class CutoverTest extends ShardFixture {
         group.stage(createCompensation("k", 100));
         group.fence();
         var held = submit("k", "increment");
-        assertThat(group.statuses.getLast().fencePosition()).isOne();
+        assertThat(group.statuses.getLast().fencePosition()).isEqualTo(FIRST_STEP_POSITION);
         assertThat(getResponse(submit("k", "query")).underRepair()).isTrue();
         assertThat(getResponse(submit("clean", "query")).underRepair()).isFalse();
         advance(120);
@@ -234,7 +234,7 @@ class CutoverTest extends ShardFixture {
         submit("withdrawn", "increment");
         group.stage(createCompensation("k", 5, createMax(7)), createCompensation("withdrawn", 100));
         group.sendChunk(
-                new FeedItem.Extension("k", "n", 1, List.of(createMax(9), createMax(8)), 0),
+                new FeedItem.Extension("k", "n", FIRST_STEP_POSITION, List.of(createMax(9), createMax(8)), 0),
                 new FeedItem.Withdrawal("withdrawn", "n"));
         fenceAndCommit();
         assertValue("k", 9);
@@ -263,7 +263,7 @@ class CutoverTest extends ShardFixture {
         assertThat(submit("other", "increment").isDone()).isTrue();
         group.completeFeed();
         advance(100);
-        assertThat(group.statuses.getLast().problem()).contains("has version 2, expected 1");
+        assertThat(group.statuses.getLast().problem()).contains("has version 3, expected 2");
         assertThat(group.summary.finishedEpoch()).isZero();
     }
 

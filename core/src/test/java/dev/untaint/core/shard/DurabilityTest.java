@@ -210,7 +210,8 @@ class DurabilityTest extends ShardFixture {
         assertThat(QueryReads.decode(group.getRecords(StreamRecord.QueryBatch.class)
                         .getFirst()
                         .compressedReads()))
-                .containsExactly(new QueryRead(requestId, "alice", 0, "k", 1, List.of(new Op.Get("n", 0))));
+                .containsExactly(
+                        new QueryRead(requestId, "alice", 0, "k", FIRST_STEP_POSITION, List.of(new Op.Get("n", 0))));
     }
 
     @Test
@@ -251,7 +252,8 @@ class DurabilityTest extends ShardFixture {
                 handler.startsWith("query"),
                 false,
                 NO_INPUT,
-                100));
+                100,
+                0));
     }
 
     private void assertCallerConfirm(long callId, boolean durable) {

@@ -36,6 +36,7 @@ final class FakeGroup {
     final Set<Long> undoneIds = new HashSet<>();
     StreamSummary summary = StreamSummary.EMPTY;
     int leaderReplica;
+    int expiredEpoch;
     boolean released;
     /** Appends wait in {@link #stalledAppends}. */
     boolean stalled;
@@ -92,7 +93,8 @@ final class FakeGroup {
                 if (answersLookups) {
                     send(new StreamMessage.LookupResult(
                             lookup.lookupId(),
-                            undoneIds.stream().mapToLong(id -> id).toArray()));
+                            undoneIds.stream().mapToLong(id -> id).toArray(),
+                            expiredEpoch));
                 }
             }
         }

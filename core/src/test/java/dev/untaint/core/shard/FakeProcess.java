@@ -33,6 +33,10 @@ final class FakeProcess implements Clock, Network, Background {
         nowMillis++;
     }
 
+    void skipMillis(long millis) {
+        nowMillis += millis;
+    }
+
     /** Returns false if no timer is due. */
     boolean runDueTimer() {
         if (timers.isEmpty() || timers.element().dueMillis() > nowMillis) {

@@ -36,6 +36,7 @@ public final class FakeService implements ServiceCode {
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
     boolean hasEffectTypes = true;
+    String version = "";
     int abortCount;
     int releaseCount;
 
@@ -43,6 +44,14 @@ public final class FakeService implements ServiceCode {
 
     void define(String name, StepBody... steps) {
         handlers.put(name, List.of(steps));
+    }
+
+    /** Returns a step that adds {@code delta} to field "n", and ends with {@code result}. */
+    static StepBody createAdd(long delta, StepResult result) {
+        return step -> {
+            step.add("n", delta);
+            return result;
+        };
     }
 
     static StepResult createReturn(Object output) {
@@ -90,6 +99,11 @@ public final class FakeService implements ServiceCode {
                 releaseCount++;
             }
         };
+    }
+
+    @Override
+    public String getVersion() {
+        return version;
     }
 
     @Override

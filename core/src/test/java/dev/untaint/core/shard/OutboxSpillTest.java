@@ -112,7 +112,8 @@ class OutboxSpillTest extends ShardFixture {
     private CallMessage.Deliver createDelivery(long watermarkMillis) {
         advance(1);
         var child = new RequestInfo(Ids.create(process.getWallMillis(), REMOTE, false, 0), 1, "bob", TraceId.NONE);
-        return new CallMessage.Deliver(child, 0, "c", "increment", NO_INPUT, process.getWallMillis(), watermarkMillis);
+        return new CallMessage.Deliver(
+                child, 0, "c", "increment", NO_INPUT, process.getWallMillis(), watermarkMillis, 0, null);
     }
 
     private List<Long> createEntries(int count, ToLongFunction<StepContext> op) {

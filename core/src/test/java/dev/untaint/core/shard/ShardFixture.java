@@ -19,6 +19,7 @@ import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.store.JournalLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,9 @@ import org.junit.jupiter.api.BeforeEach;
 /** The only shard of service "local", with a fake group. The test plays the only shard of service "remote". */
 abstract class ShardFixture {
     static final int REMOTE = 1;
+    /** A reservation of timestamps precedes it. */
+    static final long FIRST_STEP_POSITION = 2;
+
     static final byte[] NO_INPUT = new byte[0];
 
     private static final List<ShardInfo> SHARDS =
@@ -80,6 +84,12 @@ abstract class ShardFixture {
         shard = createShard();
         shard.start();
         settle();
+    }
+
+    /** A record for which nothing waits is sent at the next tick. */
+    void crashAfterNextAppend() {
+        advance(50);
+        crashAndRestart();
     }
 
     void receive(int senderNodeId, Message message) {
@@ -171,12 +181,19 @@ abstract class ShardFixture {
 
     void invoke(RequestInfo request, int epoch, String key, String handler) {
         receiveFromRemote(new CallMessage.Invoke(
-                1, request, epoch, "0", key, handler, handler.startsWith("query"), true, NO_INPUT, 100));
+                1, request, epoch, "0", key, handler, handler.startsWith("query"), true, NO_INPUT, 100, 0));
     }
 
     void reply(CallMessage.Invoke invoke, Outcome outcome, int epoch, boolean confirmed) {
-        receiveFromRemote(
-                new CallMessage.Reply(invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false, false));
+        receiveFromRemote(new CallMessage.Reply(
+                invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false, false, 0));
+    }
+
+    /** Returns the number of the store's entries that exist only for resumption. */
+    int countJournalEntries() {
+        List<byte[]> keys = new ArrayList<>();
+        store.scan(new byte[0], (key, _) -> !JournalLayout.isJournalEntry(key) || keys.add(key));
+        return keys.size();
     }
 
     List<StreamRecord.Step> getSteps() {

@@ -25,7 +25,7 @@ class SnapshotRecoveryTest extends ShardFixture {
     void recordsFromTheLowestPageCompleteTheStore(int firstPosition, int laterPosition) {
         changeSnapshot(firstPosition, laterPosition, Long.MAX_VALUE);
         crashAndRestart();
-        assertThat(fetchedPositions).containsExactly(0L, 3L, 4L, 5L);
+        assertThat(fetchedPositions).containsExactly(0L, 3L, 4L, 5L, 6L);
         assertAllValues();
     }
 

@@ -62,7 +62,9 @@ class WaitingChildrenTest extends ShardFixture {
         advance(1_500);
         assertLaterChildRuns();
         assertThat(shard.getMetrics().blockedSends()).isEqualTo(CHILD_COUNT);
-        assertThat(takeMessages(CallMessage.LinkInvoke.class)).isEmpty();
+        assertThat(takeMessages(CallMessage.ResumableInvoke.class))
+                .extracting(message -> message.invoke().request())
+                .doesNotHaveDuplicates();
     }
 
     @Test

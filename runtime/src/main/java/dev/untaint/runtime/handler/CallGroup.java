@@ -11,6 +11,7 @@ import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.runtime.json.StoredJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +82,7 @@ final class CallGroup implements ParallelCalls {
     private static CallTarget createTarget(
             CallMemory.Account memory, HandlerRef<?, ?> handler, String key, @Nullable Object input) {
         Objects.requireNonNull(key, "key must not be null");
-        byte[] json = JsonCodec.encode(input);
+        byte[] json = StoredJson.encode(input, handler.inputType()); // A resumed call must repeat these bytes.
         memory.reserve(json.length);
         return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, json);
     }

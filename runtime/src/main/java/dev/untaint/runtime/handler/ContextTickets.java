@@ -39,7 +39,8 @@ public final class ContextTickets {
 
     private static final Pattern HEADER_VALUE = Pattern.compile("([0-9]{1,6})\\.([0-9a-f-]{36})");
 
-    private static final long RETRY_MILLIS = 500;
+    private static final long MIN_RETRY_MILLIS = 500;
+    private static final long MAX_RETRY_MILLIS = 60_000;
 
     private record PendingJoin(int nodeId, Consumer<CallOutput> callback) {}
 
@@ -62,27 +63,28 @@ public final class ContextTickets {
     /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
     <T> T exchange(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
         boolean child = request.parentId() != Ids.NONE;
-        while (true) {
+        for (long retryMillis = MIN_RETRY_MILLIS; ; retryMillis = Math.min(retryMillis * 9 / 8, MAX_RETRY_MILLIS)) {
             try {
-                return exchangeOnce(thread, request.traceId(), call, child);
+                return exchangeOnce(thread, request, call);
             } catch (UntaintException e) {
                 if (!child || e.code() != ErrorCode.UNAVAILABLE) {
                     throw e;
                 }
                 failures.record("child request " + Ids.formatRequestId(request.id()) + " waits for an HTTP server", e);
             }
-            thread.suspend(new StepResult.Sleep(RETRY_MILLIS));
+            thread.suspend(new StepResult.Sleep(retryMillis));
         }
     }
 
-    private <T> T exchangeOnce(HandlerThread thread, TraceId traceId, HttpCall<T> call, boolean child) {
+    private <T> T exchangeOnce(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
+        TraceId traceId = request.traceId();
         UUID ticket = UUID.randomUUID();
         Map<String, String> headers = new TreeMap<>(Map.of(HEADER, nodeId + "." + ticket));
         if (!traceId.equals(TraceId.NONE)) {
             long spanId = ThreadLocalRandom.current().nextLong() | 1;
             headers.put("traceparent", "00-" + traceId + "-" + HexFormat.of().toHexDigits(spanId) + "-01");
         }
-        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, child);
+        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, request);
         exchanges.put(ticket.toString(), exchange);
         try {
             return exchange.run(thread);

@@ -4,7 +4,11 @@ import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HttpCall;
 import dev.untaint.api.UntaintException;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.StepResult;
@@ -21,13 +25,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * One {@link HttpCall} of a handler. While the HTTP request is in flight, the handler holds no key, and makes the calls
  * that the receiving server asks for. They are ordinary calls, so every rule of durability and epochs applies to them.
  *
  * <p>The handler's thread and the event loop take turns, so no field needs a lock. A crash forgets the exchange, and
- * its ticket is then refused.
+ * its ticket is then refused. A resumed handler gets the recorded {@link ExchangeEvent events}, and sends nothing.
  */
 final class HttpExchange<T> {
     /** A call that a server asked for. {@code reply} runs on the event loop. */
@@ -36,6 +41,7 @@ final class HttpExchange<T> {
     static final long TIMEOUT_SECONDS = 30;
     private static final int MAX_QUEUED_JOINS = 1_000;
     private static final int MAX_CAUSE_DEPTH = 16;
+    private static final Codec<ExchangeEvent> EVENT_CODEC = Codecs.get(ExchangeEvent.class);
 
     private final Executor loop;
     private final CompletableFuture<T> response = new CompletableFuture<>();
@@ -43,16 +49,27 @@ final class HttpExchange<T> {
     private final boolean inChildRequest;
     private final ArrayDeque<Join> joins = new ArrayDeque<>();
     private final Set<List<String>> commandTargets = new HashSet<>();
-    private @Nullable Runnable resume;
+    private final ClassLoader loader;
+
+    /** The sender's thread sets it before it completes the response. */
+    private ExchangeEvent resultEvent = new ExchangeEvent.Unrecorded("");
+
+    private @Nullable Consumer<CallOutput> resume;
     private @Nullable Join running;
+    private boolean sent;
     private boolean joined;
 
-    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers, boolean inChildRequest) {
-        this.inChildRequest = inChildRequest;
+    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers, RequestInfo request) {
+        inChildRequest = request.parentId() != Ids.NONE;
+        loader = call.getClass().getClassLoader();
         this.loop = loop;
         sender = Thread.ofVirtual().unstarted(() -> {
             try {
-                response.complete(call.send(headers));
+                T result = call.send(headers);
+                if (!Ids.isQuery(request.id())) {
+                    resultEvent = ExchangeEvent.Returned.create(result);
+                }
+                response.complete(result);
             } catch (Exception | Error e) {
                 response.completeExceptionally(e);
             }
@@ -61,39 +78,73 @@ final class HttpExchange<T> {
 
     /** Runs on the handler's thread. Each wait starts only once all that the handler has seen is durable. */
     T run(HandlerThread thread) {
-        thread.suspend(new StepResult.Await(next -> {
+        ExchangeEvent event = waitForEvent(thread, () -> {
+            sent = true;
             var _ = response.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .whenCompleteAsync((_, _) -> resumeHandler(), loop);
             sender.start();
-            awaitEvent(next);
-        }));
-        for (Join join = running; join != null; join = running) {
-            CallOutput output = thread.suspend(new StepResult.Call(List.of(join.target)))
+        });
+        while (event instanceof ExchangeEvent.Joined(CallTarget target)) {
+            CallOutput output = thread.suspend(new StepResult.Call(List.of(target)))
                     .getCallOutputs()
                     .getFirst();
-            Consumer<CallOutput> reply = join.reply;
-            CallTarget target = join.target;
-            thread.suspend(new StepResult.Await(next -> {
-                if (output.outcome() == Outcome.UNAVAILABLE) {
-                    commandTargets.remove(getIdentity(target)); // It has done nothing, so a retry may run.
-                }
-                reply.accept(output);
-                awaitEvent(next);
-            }));
+            event = waitForEvent(thread, () -> replyToJoin(output));
         }
-        return getResult();
-    }
-
-    private T getResult() {
-        if (response.isCompletedExceptionally()) {
-            throw convertFailure(response.exceptionNow());
+        if (!sent) {
+            return restoreResult(thread, event);
         }
-        if (!joined) {
-            // Its answer would depend on reads that no record attributes to this request.
-            throw new HandlerFailedException(
-                    "an HTTP call succeeded, but its server never used the header " + ContextTickets.HEADER);
+        if (findFailure() instanceof RuntimeException failure) {
+            throw failure;
         }
         return response.resultNow();
+    }
+
+    /** {@code action} runs on the event loop, unless the event is already recorded. */
+    private ExchangeEvent waitForEvent(HandlerThread thread, Runnable action) {
+        StepResult wait = new StepResult.Await(next -> {
+            action.run();
+            if (sent) {
+                awaitEvent(next);
+            } else {
+                next.accept(StepResult.Await.LOST);
+            }
+        });
+        CallOutput output = thread.suspend(wait).getCallOutputs().getFirst();
+        return output.outcome() == Outcome.OK
+                ? EVENT_CODEC.decode(output.body())
+                : new ExchangeEvent.Failed(output.outcome(), output.getMessage());
+    }
+
+    @SuppressWarnings({"unchecked", "NullAway"}) // The result is null only if the HTTP call has returned null.
+    private T restoreResult(HandlerThread thread, ExchangeEvent event) {
+        String reason;
+        try {
+            switch (event) {
+                case ExchangeEvent.Returned returned -> {
+                    return (T) returned.decode(loader);
+                }
+                case ExchangeEvent.Failed(Outcome outcome, String message) ->
+                    throw new UntaintException(Outcomes.toErrorCode(outcome), message);
+                default -> reason = event.toString();
+            }
+        } catch (ClassNotFoundException | JacksonException e) {
+            reason = e.getClass().getName();
+        }
+        // An exception could be caught, and the handler would then go on as if the call had failed.
+        thread.suspend(new StepResult.Fail(
+                Outcome.OUTCOME_UNKNOWN, "the result of an HTTP call cannot be restored: " + reason));
+        throw new IllegalStateException("a call has continued after its failure");
+    }
+
+    private @Nullable RuntimeException findFailure() {
+        if (response.isCompletedExceptionally()) {
+            return convertFailure(response.exceptionNow());
+        }
+        // Its answer would depend on reads that no record attributes to this request.
+        return joined
+                ? null
+                : new HandlerFailedException(
+                        "an HTTP call succeeded, but its server never used the header " + ContextTickets.HEADER);
     }
 
     /** A handler gets the HTTP client's own exception, unless that would let an outage fail a child request. */
@@ -136,19 +187,41 @@ final class HttpExchange<T> {
         return List.of(target.service(), target.key(), target.handler());
     }
 
-    private void awaitEvent(Runnable next) {
+    private void replyToJoin(CallOutput output) {
+        if (running != null) {
+            if (output.outcome() == Outcome.UNAVAILABLE) {
+                commandTargets.remove(getIdentity(running.target)); // It has done nothing, so a retry may run.
+            }
+            running.reply.accept(output);
+        }
+    }
+
+    private ExchangeEvent createEvent() {
+        if (running != null) {
+            return new ExchangeEvent.Joined(running.target);
+        }
+        return switch (findFailure()) {
+            case null -> resultEvent;
+            case UntaintException failure ->
+                new ExchangeEvent.Failed(Outcomes.toOutcome(failure.code()), String.valueOf(failure.getMessage()));
+            case RuntimeException failure ->
+                new ExchangeEvent.Unrecorded(failure.getClass().getName());
+        };
+    }
+
+    private void awaitEvent(Consumer<CallOutput> next) {
         running = null;
         resume = next;
         resumeHandler();
     }
 
     private void resumeHandler() {
-        Runnable next = resume;
+        Consumer<CallOutput> next = resume;
         if (next != null && (!joins.isEmpty() || response.isDone())) {
             resume = null;
             running = joins.poll();
             joined |= running != null;
-            next.run();
+            next.accept(new CallOutput(Outcome.OK, EVENT_CODEC.encode(createEvent())));
         }
     }
 

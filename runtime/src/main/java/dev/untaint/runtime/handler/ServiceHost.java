@@ -81,6 +81,11 @@ public final class ServiceHost implements ServiceCode {
     }
 
     @Override
+    public String getVersion() {
+        return service.version();
+    }
+
+    @Override
     public ServiceTraits getTraits() {
         return traits;
     }

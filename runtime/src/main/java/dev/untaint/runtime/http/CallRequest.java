@@ -16,12 +16,20 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. */
-public record CallRequest(String service, String key, String handler, String principal, TraceId traceId, byte[] body) {
+public record CallRequest(
+        String service,
+        String key,
+        String handler,
+        String principal,
+        TraceId traceId,
+        byte[] body,
+        @Nullable String idempotencyKey) {
     static final String PATH_PREFIX = "/v1/";
     static final String PATH_TEMPLATE = PATH_PREFIX + "{service}/{key}/{handler}";
     static final int MAX_PRINCIPAL_BYTES = 1_024;
 
     static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
+    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
     /** Version, trace id, parent id and flags. Only a version after 00 may have further fields. */
     private static final Pattern TRACEPARENT_FORMAT =
@@ -39,15 +47,21 @@ public record CallRequest(String service, String key, String handler, String pri
                 decodeSegment(segments[2]),
                 parsePrincipal(head.headers()),
                 parseTraceId(findTraceparent(head.headers())),
-                body);
+                body,
+                findSingleValue(head.headers(), IDEMPOTENCY_KEY, "Idempotency-Key"));
+    }
+
+    private static @Nullable String findSingleValue(HttpHeaders headers, AsciiString name, String displayName) {
+        Iterator<String> values = headers.valueStringIterator(name);
+        String value = values.hasNext() ? values.next() : null;
+        if (values.hasNext()) {
+            throw new InvalidRequestException("the " + displayName + " header is repeated");
+        }
+        return value;
     }
 
     private static String parsePrincipal(HttpHeaders headers) {
-        Iterator<String> values = headers.valueStringIterator(PRINCIPAL);
-        String principal = values.hasNext() ? values.next() : "";
-        if (values.hasNext()) {
-            throw new InvalidRequestException("the Untaint-Principal header is repeated");
-        }
+        String principal = Objects.requireNonNullElse(findSingleValue(headers, PRINCIPAL, "Untaint-Principal"), "");
         return isAscii(checkPrincipal(principal))
                 ? principal
                 : decodeUtf8(ByteBuffer.wrap(principal.getBytes(StandardCharsets.ISO_8859_1)), "Untaint-Principal");

@@ -1,7 +1,6 @@
 package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
@@ -10,10 +9,8 @@ import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.ExecutedStep;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -35,29 +32,7 @@ final class DurabilityInvariant implements Invariant {
         run.calls().getDurableSteps().forEach(step -> checkDependencies(step, report));
         checkEffectAttempts(run, report);
         checkChildRequests(run, report);
-        checkInterruptions(run, report);
         checkRefusals(run, report);
-    }
-
-    /** A child request is listed as interrupted if and only if it neither ran to its end nor was undone. */
-    private static void checkInterruptions(RunRecord run, Consumer<String> report) {
-        Set<Long> finishedIds = new HashSet<>();
-        run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
-            if (step.outcome() != null && !step.outcome().isInterruption()) {
-                finishedIds.add(step.request().id());
-            }
-        });
-        Set<Long> listedIds = new HashSet<>();
-        run.forEachRecord(
-                StreamRecord.SendInterrupted.class,
-                (_, interrupted) -> listedIds.add(interrupted.child().id()));
-        run.forEachRecord(StreamRecord.SendCompleted.class, (_, completed) -> {
-            boolean finished = finishedIds.contains(completed.childId());
-            if (completed.outcome() != Outcome.REQUEST_UNDONE && finished == listedIds.contains(completed.childId())) {
-                report.accept(
-                        completed + (finished ? " is listed, but has finished" : " is neither finished nor listed"));
-            }
-        });
     }
 
     private static void checkRefusals(RunRecord run, Consumer<String> report) {
@@ -71,7 +46,7 @@ final class DurabilityInvariant implements Invariant {
         });
     }
 
-    private static boolean hasOutputs(StreamRecord.Step step) {
+    static boolean hasOutputs(StreamRecord.Step step) {
         return step.ops().stream()
                 .anyMatch(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit);
     }

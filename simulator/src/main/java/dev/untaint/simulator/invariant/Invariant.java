@@ -8,6 +8,9 @@ public interface Invariant {
     List<Invariant> ALL = List.of(
             new DurabilityInvariant(),
             new OwnershipInvariant(),
+            new TimestampInvariant(),
+            new ResumptionInvariant(),
+            new IdempotencyInvariant(),
             new ExactnessInvariant(),
             new ExactlyOnceInvariant(),
             new AtomicVisibilityInvariant(),

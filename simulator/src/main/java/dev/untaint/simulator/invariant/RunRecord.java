@@ -23,6 +23,7 @@ public record RunRecord(
         Cluster cluster,
         ReferenceModel model,
         CallRegistry calls,
+        List<ClientRequest> requests,
         List<ClientRequest> acknowledgedRequests,
         List<ClientRequest> refusedRequests,
         List<ClientRequest> finalReads,

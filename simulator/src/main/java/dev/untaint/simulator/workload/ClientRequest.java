@@ -15,6 +15,7 @@ public final class ClientRequest {
     private final Program program;
     private final String principal;
     private final TraceId traceId;
+    private final @Nullable String idempotencyKey;
     private final SimulatedProcess server;
     private final long startTimestamp;
     private @Nullable IngressResponse response;
@@ -22,10 +23,17 @@ public final class ClientRequest {
     private long endTimestamp = DurableState.NEVER;
     private long endMillis;
 
-    ClientRequest(Program program, String principal, TraceId traceId, SimulatedProcess server, long startTimestamp) {
+    ClientRequest(
+            Program program,
+            String principal,
+            TraceId traceId,
+            @Nullable String idempotencyKey,
+            SimulatedProcess server,
+            long startTimestamp) {
         this.program = program;
         this.principal = principal;
         this.traceId = traceId;
+        this.idempotencyKey = idempotencyKey;
         this.server = server;
         this.startTimestamp = startTimestamp;
     }
@@ -50,6 +58,10 @@ public final class ClientRequest {
 
     public long getEndMillis() {
         return endMillis;
+    }
+
+    public @Nullable String getIdempotencyKey() {
+        return idempotencyKey;
     }
 
     public TraceId getTraceId() {

@@ -8,8 +8,9 @@ import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Submits requests to shards, never retries, and keeps every request with its response. */
+/** Submits requests to shards, and keeps every request with its response. */
 public final class Clients {
     private final EventQueue events;
     private final CallRegistry registry;
@@ -22,13 +23,20 @@ public final class Clients {
 
     /** {@code server} is a process of any shard of the program's service. */
     public ClientRequest submit(ShardNode.Instance server, String principal, Program program) {
+        return submit(server, principal, program, null);
+    }
+
+    /** Each attempt with one {@code idempotencyKey} is a request of its own, with its own trace id. */
+    public ClientRequest submit(
+            ShardNode.Instance server, String principal, Program program, @Nullable String idempotencyKey) {
         TraceId traceId = new TraceId(1, requests.size());
-        ClientRequest request =
-                new ClientRequest(program, principal, traceId, server.process(), events.createTimestamp());
+        ClientRequest request = new ClientRequest(
+                program, principal, traceId, idempotencyKey, server.process(), events.createTimestamp());
         requests.add(request);
         events.log(() -> principal + " submits " + request + ": " + program.instructions());
         byte[] input = registry.encode(program, List.of());
-        var ingress = new IngressRequest(program.target().key(), program.getHandler(), principal, traceId, input);
+        var ingress = new IngressRequest(
+                program.target().key(), program.getHandler(), principal, traceId, input, idempotencyKey);
         server.process()
                 .executeAfter(
                         0,

@@ -13,10 +13,9 @@ import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the program of one call, step by step, and records what it observes. */
@@ -26,11 +25,14 @@ final class ProgramExecution implements Execution {
     private final CallRegistry registry;
     private final SimulatedProcess process;
     private final Invocation invocation;
-    private final RandomGenerator random;
     private final Program program;
     private final List<ExecutedStep> knownSteps;
+    private final Iterator<ExecutedStep> durableSteps;
     private @Nullable Deque<ExecutedStep> ownSteps;
     private @Nullable ExecutedStep currentStep;
+    /** The durable step that {@link #currentStep} repeats. */
+    private @Nullable ExecutedStep repeatedStep;
+
     private int nextIndex;
     private boolean ignoresFailures;
     private boolean isAborted;
@@ -39,7 +41,7 @@ final class ProgramExecution implements Execution {
         this.registry = registry;
         this.process = process;
         this.invocation = invocation;
-        random = new SplittableRandom(invocation.randomSeed());
+        durableSteps = registry.listDurableSteps(invocation).iterator();
         CallRegistry.Payload input = registry.decode(invocation.input());
         program = input.program();
         knownSteps = new ArrayList<>(input.steps());
@@ -51,6 +53,7 @@ final class ProgramExecution implements Execution {
             throw new IllegalStateException("the shard resumed an aborted call of " + invocation.request());
         }
         currentStep = null;
+        repeatedStep = null;
         for (CallOutput output : step.getCallOutputs()) {
             if (output.outcome() == Outcome.OK) {
                 registry.decode(output.body()).steps().stream()
@@ -75,13 +78,18 @@ final class ProgramExecution implements Execution {
             while (result == null && nextIndex < program.instructions().size()) {
                 Instruction instruction = program.instructions().get(nextIndex++);
                 if (instruction instanceof Instruction.Compute(long maxMicros)) {
-                    process.executeAfter(random.nextLong(maxMicros), () -> continueStep(step));
+                    process.executeAfter(registry.drawDurationMicros(maxMicros), () -> continueStep(step));
                     return;
                 }
                 result = execute(instruction, step);
             }
         } catch (StepException error) {
             result = new StepResult.Fail(error.getOutcome(), String.valueOf(error.getMessage()));
+        }
+        if (!isAborted
+                && repeatedStep != null
+                && !repeatedStep.getAccesses().equals(getCurrentStep().getAccesses())) {
+            throw new IllegalStateException(repeatedStep + " ran again as " + currentStep);
         }
         step.end(result != null ? result : createReturn());
     }
@@ -149,6 +157,11 @@ final class ProgramExecution implements Execution {
     private ExecutedStep getCurrentStep() {
         if (currentStep == null) {
             currentStep = new ExecutedStep(invocation.request().id(), program.target(), knownSteps);
+            if (durableSteps.hasNext()) {
+                repeatedStep = durableSteps.next();
+                knownSteps.add(repeatedStep);
+                return currentStep;
+            }
             knownSteps.add(currentStep);
             if (ownSteps == null) {
                 ownSteps = isAborted ? new ArrayDeque<>() : registry.startCall(invocation);

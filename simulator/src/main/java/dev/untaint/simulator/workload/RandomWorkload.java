@@ -10,6 +10,7 @@ import dev.untaint.simulator.environment.EventQueue;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Offers random requests of users and forgers, and creates random repairs that overlap in time and in fields. */
 public final class RandomWorkload {
@@ -27,6 +28,7 @@ public final class RandomWorkload {
     private final List<ServiceKey> keys;
     private final ProgramGenerator generator;
     private final double forgeryProbability;
+    private final double keyProbability;
     private long endMicros;
 
     public RandomWorkload(
@@ -38,6 +40,7 @@ public final class RandomWorkload {
         this.responder = responder;
         this.keys = keys;
         generator = new ProgramGenerator(events, keys);
+        keyProbability = events.drawElement(List.of(0.0, 0.1, 0.5));
         forgeryProbability = events.getRandom().nextDouble(0.03, 0.4);
     }
 
@@ -97,14 +100,29 @@ public final class RandomWorkload {
         submitProgram(generator.drawProgram(events.drawBoolean(0.35)));
     }
 
+    /** Some commands have an idempotency key, and are repeated whatever their responses are. */
     private void submitProgram(Program program) {
+        String principal = events.drawBoolean(forgeryProbability) ? events.drawElement(FORGERS) : "user";
+        String key = program.isQuery() || !events.drawBoolean(keyProbability)
+                ? null
+                : "key-" + clients.getRequests().size();
+        submitAttempt(principal, program, key);
+        for (int count = key == null ? 0 : events.getRandom().nextInt(4); count > 0; count--) {
+            long delayMicros = events.drawBoolean(0.5)
+                    ? events.drawMicros(0.1, 1_000)
+                    : events.getRandom().nextLong(PROBE_MICROS);
+            events.schedule(delayMicros, () -> submitAttempt(principal, program, key));
+            endMicros = Math.max(endMicros, events.getMicros() + delayMicros);
+        }
+    }
+
+    private void submitAttempt(String principal, Program program, @Nullable String idempotencyKey) {
         ShardNode owner =
                 cluster.getOwner(program.target().service(), program.target().key());
         List<ShardNode> siblings = cluster.getShardNodes(program.target().service());
         ShardNode sibling = siblings.get(events.getRandom().nextInt(siblings.size()));
         ShardNode server = events.drawBoolean(0.7) ? owner : sibling;
-        String principal = events.drawBoolean(forgeryProbability) ? events.drawElement(FORGERS) : "user";
-        clients.submit(events.drawElement(server.getInstances()), principal, program);
+        clients.submit(events.drawElement(server.getInstances()), principal, program, idempotencyKey);
     }
 
     private void createRepair(boolean isOptional) {

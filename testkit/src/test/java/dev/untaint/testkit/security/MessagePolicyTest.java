@@ -43,12 +43,12 @@ class MessagePolicyTest {
         assertThat(listPermittedTypes(0))
                 .containsExactlyInAnyOrder(
                         CallMessage.Invoke.class,
-                        CallMessage.LinkSync.class,
-                        CallMessage.LinkState.class,
-                        CallMessage.LinkInvoke.class,
-                        CallMessage.LinkClosed.class,
+                        CallMessage.PollCalls.class,
+                        CallMessage.MissingCalls.class,
+                        CallMessage.ResumableInvoke.class,
+                        CallMessage.CheckOwners.class,
                         CallMessage.Deferred.class,
-                        CallMessage.Stopping.class,
+                        CallMessage.OwnersEnded.class,
                         CallMessage.Confirm.class,
                         CallMessage.CallerConfirm.class,
                         CallMessage.Probe.class,
@@ -67,7 +67,9 @@ class MessagePolicyTest {
                 "h",
                 new byte[0],
                 0,
-                0);
+                0,
+                0,
+                null);
 
         assertThat(IntStream.range(0, 6).filter(shardId -> policy.isPermitted(2, createDelivery.apply(shardId))))
                 .containsExactly(2, 3);

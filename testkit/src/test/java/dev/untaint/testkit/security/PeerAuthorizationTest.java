@@ -198,9 +198,9 @@ class PeerAuthorizationTest {
     @Test
     void dropsWhatOnlyALogNodeOrASiblingShardMaySend() throws Exception {
         byte[] script = formatSet("forged").getBytes(UTF_8);
-        var forward = new CallMessage.Forward(1, "guarded", "command", "admin", TraceId.NONE, script);
-        var invoke =
-                new CallMessage.Invoke(2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1);
+        var forward = new CallMessage.Forward(1, "guarded", "command", "admin", TraceId.NONE, script, null);
+        var invoke = new CallMessage.Invoke(
+                2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1, 0);
         int peerId = file.getNode("s1-0").getNodeId();
         try (TestPeer peer = TestPeer.connectAs(file, "s1-0", "s0-0")) {
             peer.sendMessage(forward);
@@ -214,7 +214,7 @@ class PeerAuthorizationTest {
             peer.sendMessage(permitted);
 
             assertThat(peer.receiveMessage())
-                    .isEqualTo(new CallMessage.ChildEnded(permitted.request().id(), Outcome.OK, false));
+                    .isEqualTo(new CallMessage.ChildEnded(permitted.request().id(), Outcome.OK, false, ""));
         }
         assertThat(getValue(services, "guarded")).isEmpty();
         assertThat(getValue(services, "permitted")).isEqualTo("forged");
@@ -243,14 +243,14 @@ class PeerAuthorizationTest {
                     .requireSuccess();
             long childId =
                     receiver.receiveMessage(CallMessage.Deliver.class).request().id();
-            other.sendMessage(new CallMessage.ChildEnded(childId, Outcome.OK, false));
+            other.sendMessage(new CallMessage.ChildEnded(childId, Outcome.OK, false, ""));
             other.awaitPong();
 
             assertThat(receiver.receiveMessage(CallMessage.Deliver.class)
                             .request()
                             .id())
                     .isEqualTo(childId);
-            receiver.sendMessage(new CallMessage.ChildEnded(childId, Outcome.OK, false));
+            receiver.sendMessage(new CallMessage.ChildEnded(childId, Outcome.OK, false, ""));
             cluster.awaitQuiescence();
         }
     }
@@ -322,12 +322,13 @@ class PeerAuthorizationTest {
     }
 
     private static CallMessage.Deliver createDelivery(String senderName, String key, byte[] script) {
-        return new CallMessage.Deliver(createRequest(senderName), 0, key, "command", script, LAST_ID_MILLIS.get(), 0);
+        return new CallMessage.Deliver(
+                createRequest(senderName), 0, key, "command", script, LAST_ID_MILLIS.get(), 0, 0, null);
     }
 
     private static CallMessage.Reply createReply(long callId, String result) {
         byte[] body = ("{\"results\": [\"" + result + "\"]}").getBytes(UTF_8);
-        return new CallMessage.Reply(callId, Outcome.OK, body, 0, false, true, 0, 0, false, false);
+        return new CallMessage.Reply(callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, 0);
     }
 
     private static Append createAppend(StreamMessage.StreamOpened opened, byte[] records, int recordCount) {

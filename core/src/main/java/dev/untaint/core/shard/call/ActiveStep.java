@@ -1,6 +1,9 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.shard.key.KeyState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -8,6 +11,8 @@ import dev.untaint.core.step.StepExecutor;
 import dev.untaint.core.step.StepParameters;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A running step of a live call, which holds the lock of its key. {@link StepRecorder} commits it. */
@@ -23,6 +28,11 @@ final class ActiveStep implements StepSink {
     private final SessionScope session;
     private final ShardContext context;
     private final @Nullable RerunGuard guard;
+    private final long timeMillis;
+
+    private List<StepDetails.PairedEmit> pairedEmits = List.of();
+    private @Nullable EmitPairing pairing;
+    private int idCount;
 
     ActiveStep(CallComponents parts, Call call, KeyState key, long nowMillis) {
         this.parts = parts;
@@ -33,28 +43,30 @@ final class ActiveStep implements StepSink {
         startMillis = nowMillis;
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
         guard = call.guard;
+        // A step that has waited for confirmations before its first op is still one step to its handler.
+        timeMillis = call.transcript.observedTimeMillis != 0
+                ? call.transcript.observedTimeMillis
+                : context.clusterClock.getMillis(nowMillis);
         executor = new StepExecutor(
                 key,
                 this,
                 new StepParameters(
                         context.options.limits(),
                         context.code,
-                        getMode(call),
-                        context.clusterClock.getMillis(nowMillis),
+                        call.getMode(),
+                        timeMillis,
                         call.callOutputs,
                         !call.queryHandler && !Confirmations.areOtherCallsConfirmed(call),
-                        call.isRoot() && call.stepCount == 0 ? call.input.length : 0));
-    }
-
-    private static StepParameters.Mode getMode(Call call) {
-        if (call.query) {
-            return StepParameters.Mode.QUERY;
-        }
-        return call.queryHandler ? StepParameters.Mode.QUERY_IN_COMMAND : StepParameters.Mode.COMMAND;
+                        !call.query && call.transcript.recordCount == 0 ? call.input.length : 0));
     }
 
     long getTimeMillis() {
-        return executor.getTimeMillis();
+        return timeMillis;
+    }
+
+    /** Only after the step is closed. */
+    List<StepDetails.PairedEmit> getPairedEmits() {
+        return pairedEmits;
     }
 
     /** Returns whether the step writes, sends or emits, or may have had that withheld. */
@@ -64,6 +76,7 @@ final class ActiveStep implements StepSink {
 
     @Override
     public long createId() {
+        idCount++;
         return context.ids.createId(getTimeMillis(), false);
     }
 
@@ -83,8 +96,27 @@ final class ActiveStep implements StepSink {
     }
 
     @Override
-    public boolean allowsEmit(Op.Emit emit) {
-        return guard == null || guard.allowsEmit(emit);
+    public long withholdEmit(Op.Emit emit) {
+        StepDetails.PairedEmit paired = pairEmit(emit);
+        if (paired == null) {
+            return Ids.NONE;
+        }
+        if (pairedEmits.isEmpty()) {
+            pairedEmits = new ArrayList<>();
+        }
+        pairedEmits.add(paired);
+        return paired.withheld() ? paired.effectId() : Ids.NONE;
+    }
+
+    private StepDetails.@Nullable PairedEmit pairEmit(Op.Emit emit) {
+        if (guard != null) {
+            return guard.allowsEmit(emit)
+                    ? null
+                    : new StepDetails.PairedEmit(idCount - 1, emit.effectId(), true, false);
+        } else if (pairing == null && call.keyedRun instanceof KeyedRun run && run.followsAbortedRun()) {
+            pairing = new EmitPairing(context.store, run, call.key);
+        }
+        return pairing == null ? null : pairing.pairEmit(emit, idCount - 1);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.key.KeyState;
@@ -142,13 +143,17 @@ public final class Admission {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "an administrator has contained the principal");
         } else if (call.childDueMillis != 0 && call.stepCount == 0 && parts.effects.holds.holdsChild(call.request)) {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
+        } else if (call.attempt instanceof Attempt attempt
+                && !attempt.loaded
+                && !parts.resumption.loadJournal(call, attempt)) {
+            parked.add(call);
         } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands())) {
             parts.holds.beginHold(call, nowMillis);
             parked.add(call);
         } else if (!call.query && session.isBacklogFull()) {
             parked.add(call);
         } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
-            lockKey(call, nowMillis);
+            startStep(call, nowMillis);
         } else if (call.query) {
             parts.runner.restartQuery(call, epoch);
         } else {
@@ -163,11 +168,25 @@ public final class Admission {
     }
 
     private void onLookedUp(Call call, boolean undone, int lookupEpoch) {
-        if (undone) {
+        if (parts.resumption.restartIfAborted(call, undone)) {
+            retryStep(call);
+        } else if (undone) {
             parts.runner.abortUndone(call);
         } else {
             call.epoch = lookupEpoch;
             retryStep(call);
+        }
+    }
+
+    private void startStep(Call call, long nowMillis) {
+        if (call.attempt instanceof Attempt attempt && attempt.entry instanceof CallJournal.Entry entry) {
+            parts.holds.endHold(call);
+            parts.resumption.resume(call, attempt, entry);
+        } else if (call.attempt instanceof Attempt attempt && !parts.resumption.canPairEmits(call, attempt)) {
+            parts.holds.endHold(call); // The repair, for which this call waits, starts its work after the held calls.
+            parked.add(call);
+        } else {
+            lockKey(call, nowMillis);
         }
     }
 
@@ -219,6 +238,9 @@ public final class Admission {
                 return false;
             }
             call.request = new RequestInfo(id, Ids.NONE, call.request.principal(), call.request.traceId());
+            if (call.attempt instanceof Attempt attempt) {
+                call.keyedRun = new KeyedRun(attempt.abortedRunId == Ids.NONE ? id : attempt.abortedRunId, id);
+            }
         }
         call.epoch = parts.repair.getEpoch();
         return true;

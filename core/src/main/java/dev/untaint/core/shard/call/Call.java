@@ -1,9 +1,14 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.StepParameters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +56,20 @@ public final class Call {
     /** Whether the request is a query. */
     final boolean query;
 
+    final CallTranscript transcript = new CallTranscript();
+
     /** Has no id before the first step of a client's request. */
     public RequestInfo request;
 
     public int epoch;
     /** The newest epoch that the call has heard of, which the shard must reach before the next step. */
     int requiredEpoch;
+    /** Present in a resumable call: one of a child request, or of a command with an idempotency key. */
+    @Nullable Attempt attempt;
+
+    @Nullable KeyedRun keyedRun;
+    /** The call has ended without its last step, or before that was durable. */
+    boolean aborted;
     /** Nonzero for the root of a child request. */
     public long childDueMillis;
 
@@ -144,6 +157,27 @@ public final class Call {
                     "a call of handler " + handler + " cannot go from " + state + " to " + next);
         }
         state = next;
+    }
+
+    /** Makes the root call of a client's command resumable. */
+    public void setIdempotencyKey(String idempotencyKey) {
+        attempt = new Attempt(CallOwner.Client.create(idempotencyKey, request.principal(), key, handler, input));
+    }
+
+    StepParameters.Mode getMode() {
+        if (query) {
+            return StepParameters.Mode.QUERY;
+        }
+        return queryHandler ? StepParameters.Mode.QUERY_IN_COMMAND : StepParameters.Mode.COMMAND;
+    }
+
+    /** Returns null if the service has the handler, and of the expected kind. */
+    @Nullable String findHandlerError(ShardContext context) {
+        HandlerInfo info = context.code.findHandler(handler);
+        return info != null && info.query() == queryHandler
+                ? null
+                : "service " + context.info.service() + " has no " + (info == null ? "handler " : "query handler ")
+                        + handler;
     }
 
     boolean isRoot() {

@@ -4,6 +4,7 @@ import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.repair.RepairFollower;
+import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 
@@ -16,8 +17,9 @@ public final class CallComponents {
     public final IncomingCalls incomingCalls;
     public final QueryBuffer queryBuffer;
     public final Inbox inbox;
-    public final OutgoingLinks outgoingLinks;
-    public final IncomingLinks incomingLinks;
+    public final OutgoingAttempts outgoingAttempts;
+    public final IncomingAttempts incomingAttempts;
+    public final JournalCleaner cleaner;
     public final GracefulStop stop;
     public final HoldStatistics holds;
     public final KeyHandover handover;
@@ -30,23 +32,27 @@ public final class CallComponents {
     final Effects effects;
     final RepairFollower repair;
     final Confirmations confirmations;
+    final StepRecorder recorder;
+    final CallJournal journal;
+    final Resumption resumption;
+
+    private final KeyedCommandExpiry keyExpiry;
 
     public CallComponents(
             SessionScope session,
             ShardContext context,
-            IncomingLinks incomingLinks,
             KeyCache cache,
             Outbox outbox,
             Effects effects,
             RepairFollower repair) {
         this.session = session;
         this.context = context;
-        this.incomingLinks = incomingLinks;
         this.cache = cache;
         this.outbox = outbox;
         this.effects = effects;
         this.repair = repair;
         admission = new Admission(this);
+        recorder = new StepRecorder(this);
         runner = new CallRunner(this);
         confirmations = new Confirmations(this);
         pendingReplies = new PendingReplies(
@@ -59,10 +65,30 @@ public final class CallComponents {
         incomingCalls = new IncomingCalls(this);
         queryBuffer = new QueryBuffer(this);
         inbox = new Inbox(this);
-        outgoingLinks = new OutgoingLinks(this);
+        outgoingAttempts = new OutgoingAttempts(this);
+        incomingAttempts = new IncomingAttempts(this);
+        journal = new CallJournal(session, context);
+        resumption = new Resumption(this);
+        cleaner = new JournalCleaner(this);
+        keyExpiry = new KeyedCommandExpiry(this);
         stop = new GracefulStop(this);
         holds = new HoldStatistics(context);
         handover = new KeyHandover(this);
         policy = new PolicyFollower(this);
+    }
+
+    public void restore(RecoveredState state) {
+        policy.resubmitter.restore(state);
+        recorder.codeVersions.restore(state);
+        cleaner.restore(state);
+    }
+
+    /** Frees what the journal of resumable calls no longer needs. Call it at each tick. */
+    public void trimJournal(long nowMillis) {
+        journal.removeStoredEntries();
+        if (session.isDispatching(nowMillis)) {
+            cleaner.onTick(nowMillis);
+            keyExpiry.onTick(nowMillis);
+        }
     }
 }

@@ -2,12 +2,13 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives calls from step to step, under the durability rules of docs/internals.md. One periodic scan enforces all
- * deadlines, so a call has no timer. A crash forgets all calls; their callers time out or see the disconnect.
+ * deadlines, so a call has no timer. A crash forgets all calls; their callers fail, or {@link Resumption resume} them.
  */
 public final class CallRunner {
     /** Beyond this many, new calls fail. Ingress limits keep a shard far below it, unless a handler recurses widely. */
@@ -41,7 +42,7 @@ public final class CallRunner {
         this.parts = parts;
         session = parts.session;
         context = parts.context;
-        recorder = new StepRecorder(parts);
+        recorder = parts.recorder;
         timeoutMillis = context.options.timeoutMillis();
         trackingEnabled = context.options.trackingEnabled();
     }
@@ -77,13 +78,22 @@ public final class CallRunner {
         call.deadlineMillis = step.startMillis + timeoutMillis;
         call.step = step;
         call.stepCount++;
+        call.transcript.endSuspension(call.callOutputs);
         call.callOutputs = List.of();
+        if (call.attempt != null) {
+            call.attempt.lastStepMillis = step.startMillis;
+        }
+        getExecution(call).resume(step.executor);
+    }
+
+    /** Creates the execution before the call's first step. */
+    Execution getExecution(Call call) {
         if (call.execution == null) {
-            long seed = context.environment.random().nextLong();
+            long seed = Digests.deriveSeed(call.request.id(), call.path);
             call.execution = context.code.createExecution(
                     new Invocation(call.request, call.path, call.key, call.handler, call.input, seed));
         }
-        call.execution.resume(step.executor);
+        return call.execution;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -105,6 +115,8 @@ public final class CallRunner {
             session.onStoreError(step.executor.getStoreError());
         } else if (result instanceof StepResult.Defer(String reason)) {
             abort(call, Outcome.UNAVAILABLE, reason);
+        } else if (failure == null && isRepeatableFailure(call, result)) {
+            abort(call, Outcome.UNAVAILABLE, "handler " + call.handler + " needs a service that is unavailable");
         } else if (call.query && call.epoch < parts.repair.getEpoch()) {
             restartQuery(call, parts.repair.getEpoch());
         } else {
@@ -125,26 +137,24 @@ public final class CallRunner {
         }
     }
 
+    /** Returns whether an outage has failed a call that its client can complete by repeating the idempotency key. */
+    private static boolean isRepeatableFailure(Call call, StepResult result) {
+        return call.attempt != null
+                && !call.isInChildRequest()
+                && result instanceof StepResult.Fail fail
+                && fail.outcome() == Outcome.UNAVAILABLE
+                && (!call.isRoot() || call.mayHaveOutputs());
+    }
+
     private void commitStep(ActiveStep step, boolean hasOutputs, StepResult result, @Nullable CallOutput output) {
         step.call.outputSourceCount += hasOutputs || canBeResubmitted(step.call, output) ? 1 : 0;
         step.call.committed = true;
-        recorder.commit(step, output == null ? null : output.outcome());
-        if (output != null) {
-            recordChildEnd(step.call, output.outcome());
-        }
+        recorder.commit(step, result, output);
         parts.admission.releaseStep(step);
         if (output != null) {
             finish(step.call, output);
         } else {
             suspend(step.call, result);
-        }
-    }
-
-    /** Adds the outcome to the marker, so that a crash does not make a finished child request look interrupted. */
-    private void recordChildEnd(Call call, Outcome outcome) {
-        if (call.childDueMillis != 0 && call.stepCount > 1) {
-            call.markerPosition = session.stream.appendAttached(
-                    new StreamRecord.ChildFinished(call.request.id(), call.childDueMillis, outcome));
         }
     }
 
@@ -160,6 +170,13 @@ public final class CallRunner {
     /** Returns null if the call goes on. */
     private static @Nullable CallOutput getOutput(Call call, StepResult result) {
         try {
+            if (call.attempt != null && !call.executionEnded) {
+                Limits.check(
+                        "step count",
+                        call.transcript.recordCount + 2L,
+                        "max_resumable_steps",
+                        ResumePoint.MAX_RECORD_COUNT);
+            }
             return switch (result) {
                 case StepResult.Return(byte[] output) -> {
                     Limits.check("output", output.length, "max_step_bytes", Limits.MAX_STEP_BYTES);
@@ -169,7 +186,8 @@ public final class CallRunner {
                     // The other outcomes have a meaning in the protocol, so a handler cannot claim them.
                     Outcome allowed = switch (outcome) {
                         case INVALID_REQUEST -> outcome;
-                        case UNAVAILABLE, OUTCOME_UNKNOWN -> Outcome.ofInterruption(call.mayHaveOutputs());
+                        case UNAVAILABLE -> Outcome.ofInterruption(call.mayHaveOutputs());
+                        case OUTCOME_UNKNOWN -> Outcome.ofInterruption(call.mayHaveOutputs() || call.attempt != null);
                         default -> Outcome.HANDLER_FAILED;
                     };
                     yield CallOutput.createFailure(allowed, message);
@@ -185,13 +203,20 @@ public final class CallRunner {
         }
     }
 
-    private void suspend(Call call, StepResult result) {
+    void suspend(Call call, StepResult result) {
+        if (call.attempt instanceof Attempt attempt && !(result instanceof StepResult.Call)) {
+            attempt.exchangeOpen = result instanceof StepResult.Await;
+        }
         call.deadlineMillis = Call.NO_DEADLINE;
         if (result instanceof StepResult.Call(List<CallTarget> targets)) {
             startCalls(call, targets);
         } else if (result instanceof StepResult.Await await) {
             parts.confirmations.awaitAll(
-                    call, () -> await.start().accept(() -> session.execute(() -> parts.admission.requestStep(call))));
+                    call,
+                    () -> await.start().accept(session.guard(event -> {
+                        call.callOutputs = List.of(event);
+                        parts.admission.requestStep(call);
+                    })));
         } else if (result instanceof StepResult.Sleep(long millis)) {
             call.pausedMillis += millis;
             session.schedule(millis, () -> parts.admission.requestStep(call));
@@ -201,8 +226,8 @@ public final class CallRunner {
     }
 
     private void startCalls(Call call, List<CallTarget> targets) {
-        if (call.isInChildRequest()) {
-            // A lost confirmation would fail the call, so a child request, for which no client waits, uses none.
+        if (call.attempt != null) {
+            // A callee must not run for a step that a later attempt of its caller could replace.
             parts.confirmations.awaitAll(call, () -> parts.outgoingCalls.dispatch(call, targets));
         } else if (trackingEnabled && !call.query) {
             parts.outgoingCalls.dispatch(call, targets);
@@ -212,14 +237,12 @@ public final class CallRunner {
         }
     }
 
-    private void finish(Call call, CallOutput output) {
+    void finish(Call call, CallOutput output) {
         abortExecution(call);
         call.deadlineMillis = Call.NO_DEADLINE;
         // A caller's next read can overlap with a leaf's commit. Above a leaf, an early reply mostly adds a message.
         boolean readOnlyLeaf = call.writePosition == 0 && call.callCount == 0;
-        if ((call.queryHandler || readOnlyLeaf)
-                && !call.isInChildRequest()
-                && call.origin instanceof IncomingCalls.Caller caller) {
+        if ((call.queryHandler || readOnlyLeaf) && call.origin instanceof IncomingCalls.Caller caller) {
             parts.confirmations.awaitWrites(call, () -> replyEarly(call, caller, output));
         } else {
             parts.confirmations.awaitSubtree(call, () -> end(call, output));
@@ -273,10 +296,24 @@ public final class CallRunner {
         abort(call, CallOutput.createFailure(outcome, message));
     }
 
+    void abortOnStoreError(Call call, RuntimeException error) {
+        abort(call, Outcome.UNAVAILABLE, "the store cannot be read: " + error.getMessage());
+        session.onStoreError(error);
+    }
+
+    /** Ends an attempt that has not started with a failure that another attempt would get too. */
+    void reject(Call call, Outcome outcome, String message) {
+        if (!call.hasEnded()) {
+            end(call, CallOutput.createFailure(outcome, message));
+        }
+    }
+
     /** An abort reveals nothing that the call has read, so its response waits for nothing. */
     private void abort(Call call, CallOutput output) {
         if (!call.hasEnded()) {
-            boolean unknown = output.outcome() == Outcome.UNAVAILABLE && (call.mayHaveOutputs() || call.mustFinish());
+            call.aborted = true;
+            boolean unknown = output.outcome() == Outcome.UNAVAILABLE
+                    && (call.mayHaveOutputs() || (call.committed && call.attempt != null));
             end(call, unknown ? new CallOutput(Outcome.OUTCOME_UNKNOWN, output.body()) : output);
         }
     }
@@ -309,6 +346,13 @@ public final class CallRunner {
             step.executor.close();
             parts.admission.releaseStep(step);
         }
+        if (call.attempt instanceof Attempt attempt) {
+            parts.resumption.onAttemptEnded(call, attempt);
+        }
+        releaseExecution(call);
+    }
+
+    static void releaseExecution(Call call) {
         abortExecution(call);
         if (call.execution != null) {
             call.execution.release();
@@ -341,7 +385,7 @@ public final class CallRunner {
             if (call.hasEnded()) {
                 continue;
             }
-            if ((nowMillis >= call.deadlineMillis && (step != null || !call.mustFinish()))
+            if ((nowMillis >= call.deadlineMillis && (call.getState() == Call.State.RUNNING || !call.mustFinish()))
                     || (step != null
                             && nowMillis - step.startMillis >= BLOCKING_STEP_TIMEOUT_MILLIS
                             && ((fenced && !call.query) || parts.admission.isDelayingCalls(step)))) {

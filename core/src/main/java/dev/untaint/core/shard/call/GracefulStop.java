@@ -1,49 +1,30 @@
 package dev.untaint.core.shard.call;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
-import dev.untaint.core.step.Limits;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
-/**
- * Decides which calls a stopping shard still serves, and when it has waited long enough for its running work.
- *
- * <p>A shard that stops while child requests run on it names them to all other shards. Those that stop at the same
- * time serve these requests until they have ended, so stopping a whole cluster interrupts none.
- */
+/** Decides which calls a stopping shard still serves, and when it has waited long enough for its running work. */
 public final class GracefulStop {
-    /** Child requests that make progress get this long. */
-    public static final long MAX_MILLIS = Limits.MAX_SLEEP_MILLIS + 20_000;
+    /** The time for a resumable call's exchange over HTTP, which is never sent again. */
+    public static final long MAX_MILLIS = 35_000;
 
-    /** The time for clients' requests, and for child requests that wait for the log or for a callee. */
     private static final long WAIT_TIMEOUT_MILLIS = 20_000;
-
     /** For this long the shard takes new calls of clients' requests, and waits for a lease to finish them. */
     private static final long CLIENT_GRACE_MILLIS = 3_000;
-
-    /** The time to hear from the shards that were told to stop at the same moment. */
+    /** The time for the calls that are in transit. */
     private static final long MIN_MILLIS = 250;
-
-    private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 250;
-    private static final long ANNOUNCEMENT_VALIDITY_MILLIS = 1_500;
-
-    /** {@code requestIds} is sorted. */
-    private record Announcement(long[] requestIds, long expiryMillis) {}
+    /** A resumable call gets this long for its next step, since the next owner may run other code. */
+    private static final long RESUMABLE_GRACE_MILLIS = 100;
 
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
-    private final Map<Integer, Announcement> announcements = new LinkedHashMap<>();
+
     private boolean started;
     private long startMillis;
-    private long progressMillis;
-    private long announcementMillis = Long.MIN_VALUE;
 
     GracefulStop(CallComponents parts) {
         this.parts = parts;
@@ -54,21 +35,9 @@ public final class GracefulStop {
     public void start() {
         started = true;
         startMillis = context.getMonotonicMillis();
-        progressMillis = startMillis;
-        announce(listChildRequestIds(), startMillis);
     }
 
-    public void onAnnouncement(int senderNodeId, long[] requestIds) {
-        announcements.put(
-                senderNodeId,
-                new Announcement(requestIds, context.getMonotonicMillis() + ANNOUNCEMENT_VALIDITY_MILLIS));
-    }
-
-    public void onTick(long nowMillis) {
-        announcements.values().removeIf(announcement -> nowMillis >= announcement.expiryMillis());
-    }
-
-    /** Returns whether a new call of {@code request} must not start, since no stopping shard waits for it. */
+    /** Returns whether a new call of {@code request} must not start, since no running call waits for it. */
     public boolean refusesCall(RequestInfo request) {
         if (!session.isDraining()
                 || (started
@@ -76,52 +45,34 @@ public final class GracefulStop {
                         && context.getMonotonicMillis() < startMillis + CLIENT_GRACE_MILLIS)) {
             return false;
         }
-        return parts.runner.getCalls().stream().noneMatch(call -> call.request.id() == request.id())
-                && announcements.values().stream()
-                        .noneMatch(announcement -> Arrays.binarySearch(announcement.requestIds(), request.id()) >= 0);
+        return parts.runner.getCalls().stream().noneMatch(call -> call.request.id() == request.id());
     }
 
     /** Call it at each tick after {@link #start}. Returns whether the shard may close its session. */
     public boolean advance(long nowMillis) {
         long elapsedMillis = nowMillis - startMillis;
-        long[] requestIds = listChildRequestIds();
-        announce(requestIds, nowMillis);
-        boolean serving = session.isServing(nowMillis);
-        if (serving && parts.outgoingLinks.getWaitingCount() == 0) {
-            progressMillis = nowMillis;
-        }
-        if (requestIds.length > 0 || !announcements.isEmpty()) {
-            return elapsedMillis >= MAX_MILLIS || nowMillis - progressMillis >= WAIT_TIMEOUT_MILLIS;
-        }
         if (isIdle()) {
             return elapsedMillis >= MIN_MILLIS;
+        } else if (!session.isServing(nowMillis)) {
+            return elapsedMillis >= CLIENT_GRACE_MILLIS;
         }
-        return elapsedMillis >= (serving ? WAIT_TIMEOUT_MILLIS : CLIENT_GRACE_MILLIS);
+        boolean exchangeOpen =
+                parts.runner.getCalls().stream().anyMatch(call -> call.attempt != null && call.attempt.exchangeOpen);
+        return elapsedMillis >= (exchangeOpen ? MAX_MILLIS : WAIT_TIMEOUT_MILLIS);
     }
 
-    /** Returns whether closing the session would interrupt nothing. */
+    /** Returns whether closing the session would fail no request. */
     public boolean isIdle() {
-        return parts.runner.getCallCount() == 0
+        long now = context.getMonotonicMillis();
+        return parts.runner.getCalls().stream().allMatch(call -> canLeaveToNextOwner(call, now))
                 && parts.pendingReplies.isEmpty()
                 && !parts.effects.hasRunningAttempts();
     }
 
-    private long[] listChildRequestIds() {
-        return parts.runner.getCalls().stream()
-                .filter(Call::isInChildRequest)
-                .mapToLong(call -> call.request.id())
-                .sorted()
-                .toArray();
-    }
-
-    private void announce(long[] requestIds, long nowMillis) {
-        if (requestIds.length > 0 && nowMillis >= announcementMillis) {
-            announcementMillis = nowMillis + ANNOUNCEMENT_INTERVAL_MILLIS;
-            for (ShardInfo shard : context.topology.getShards()) {
-                if (shard.id() != context.info.id()) {
-                    session.send(shard.id(), new CallMessage.Stopping(requestIds));
-                }
-            }
-        }
+    private static boolean canLeaveToNextOwner(Call call, long nowMillis) {
+        return call.attempt instanceof Attempt attempt
+                && !(attempt.owner instanceof CallOwner.Client)
+                && !attempt.exchangeOpen
+                && (call.stepCount == 0 || nowMillis - attempt.lastStepMillis >= RESUMABLE_GRACE_MILLIS);
     }
 }

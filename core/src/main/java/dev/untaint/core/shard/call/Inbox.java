@@ -2,6 +2,7 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
+import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.outbox.ChildMarkers;
@@ -12,13 +13,14 @@ import dev.untaint.core.step.HandlerInfo;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Starts each delivered child request exactly once. A delivery is rejected while the child runs, by its marker after
- * that, and by its sender's watermark once the marker is deleted. A child that cannot start yet leaves no state here:
- * its sender is told why, and delivers it again without limit.
+ * that, and by its sender's watermark once the marker is deleted. The sender of a child that cannot go on is told why,
+ * and delivers it again without limit. If its marker has no outcome, that delivery resumes it.
  */
 public final class Inbox {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
@@ -102,10 +104,10 @@ public final class Inbox {
             session.onStoreError(error);
             return;
         }
-        if (outcome != null) {
-            reportEnd(childId, outcome, false);
+        if (outcome != null && outcome != Outcome.OUTCOME_UNKNOWN) {
+            reportEnd(childId, CallOutput.createFailure(outcome, "its handler has failed"), false);
         } else if (delivery.dueMillis() >= watermarkMillis) {
-            startChild(delivery);
+            startChild(delivery, outcome != null);
         }
     }
 
@@ -119,7 +121,8 @@ public final class Inbox {
         }
     }
 
-    private void startChild(CallMessage.Deliver delivery) {
+    private void startChild(CallMessage.Deliver delivery, boolean repeated) {
+        session.clock.observeTimestamp(delivery.timestamp());
         Call call = new Call(
                 origin,
                 delivery.request(),
@@ -130,6 +133,9 @@ public final class Inbox {
                 delivery.input(),
                 false);
         call.childDueMillis = delivery.dueMillis();
+        call.keyedRun = delivery.keyedRun();
+        call.attempt = new Attempt(new CallOwner.Sender());
+        call.attempt.repeated = repeated;
         HandlerInfo handler = context.code.findHandler(call.handler);
         if (handler == null || handler.query()) {
             deferChild(call, context.info.getName() + " has no command handler " + call.handler);
@@ -143,28 +149,26 @@ public final class Inbox {
     }
 
     private void onCallEnded(Call call, CallOutput output) {
-        Outcome outcome = output.outcome();
-        if (call.markerPosition == 0 && outcome != Outcome.REQUEST_UNDONE) {
+        session.stream.awaitDurable(call.markerPosition, () -> {
             removeRunningChild(call);
-            if (outcome == Outcome.PRINCIPAL_CONTAINED) {
-                reportWait(call.request.id(), WaitCause.CONTAINED, output.getMessage());
+            long childId = call.request.id();
+            boolean ended = !call.aborted || output.outcome() == Outcome.REQUEST_UNDONE;
+            Outcome outcome = ended ? output.outcome() : Outcome.OUTCOME_UNKNOWN;
+            if (Objects.requireNonNull(call.attempt).repeated) {
+                markers.updateOutcome(childId, outcome);
+            } else if (call.markerPosition != 0) {
+                markers.add(childId, call.childDueMillis, outcome);
+            }
+            if (ended) {
+                if (outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE) {
+                    logChildState(call, "failed with " + outcome, output.getMessage());
+                }
+                reportEnd(childId, output, call.saturated || parts.outbox.isSaturated() || parts.effects.isSaturated());
+            } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED) {
+                reportWait(childId, WaitCause.CONTAINED, output.getMessage());
             } else {
                 deferChild(call, output.getMessage());
             }
-            return;
-        }
-        if (outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE) {
-            logProblem(call, "failed with " + outcome, output.getMessage());
-        }
-        session.stream.awaitDurable(call.markerPosition, () -> {
-            removeRunningChild(call);
-            if (call.markerPosition != 0) {
-                markers.add(call, outcome);
-            }
-            reportEnd(
-                    call.request.id(),
-                    outcome,
-                    call.saturated || parts.outbox.isSaturated() || parts.effects.isSaturated());
         });
     }
 
@@ -183,17 +187,17 @@ public final class Inbox {
     }
 
     private void deferChild(Call call, String reason) {
-        logProblem(call, "waits", reason);
+        logChildState(call, "waits", reason);
         reportWait(call.request.id(), WaitCause.BLOCKED, reason);
     }
 
     /** The sender knows every wait and failure, so the process log may skip those of a burst. */
-    private void logProblem(Call call, String problem, String message) {
+    private void logChildState(Call call, String state, String message) {
         long now = context.getMonotonicMillis();
         if (now >= logMillis) {
             logMillis = now + LOG_INTERVAL_MILLIS;
             String detail = (call.handler + ": " + message).replaceAll("\\p{Cntrl}", " ");
-            LOG.warn("child request {} {} in {}", Ids.formatRequestId(call.request.id()), problem, detail);
+            LOG.warn("child request {} {} in {}", Ids.formatRequestId(call.request.id()), state, detail);
         }
     }
 
@@ -202,7 +206,8 @@ public final class Inbox {
         session.send(Ids.getShardId(childId), new CallMessage.ChildWaiting(childId, cause, shortReason));
     }
 
-    private void reportEnd(long childId, Outcome outcome, boolean saturated) {
-        session.send(Ids.getShardId(childId), new CallMessage.ChildEnded(childId, outcome, saturated));
+    private void reportEnd(long childId, CallOutput output, boolean saturated) {
+        String reason = output.outcome().isInterruption() ? output.getMessage() : "";
+        session.send(Ids.getShardId(childId), new CallMessage.ChildEnded(childId, output.outcome(), saturated, reason));
     }
 }

@@ -2,6 +2,7 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
@@ -9,7 +10,6 @@ import dev.untaint.core.step.HandlerInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** Starts the synchronous calls that arrive, takes their callers' confirmations, and sends their replies. */
 public final class IncomingCalls {
@@ -21,10 +21,8 @@ public final class IncomingCalls {
         private final int nodeId;
         private final long callId;
         private final CallMessage.Invoke invoke;
-        private final Consumer<CallMessage> answerSink;
 
-        private Caller(int nodeId, CallMessage.Invoke invoke, Consumer<CallMessage> answerSink) {
-            this.answerSink = answerSink;
+        private Caller(int nodeId, CallMessage.Invoke invoke) {
             this.nodeId = nodeId;
             this.callId = invoke.callId();
             this.invoke = invoke;
@@ -44,24 +42,12 @@ public final class IncomingCalls {
 
         void reply(Call call, CallOutput output, boolean confirmed) {
             stopAwaitingConfirmation(call);
-            answerSink.accept(new CallMessage.Reply(
-                    callId,
-                    output.outcome(),
-                    output.body(),
-                    Math.max(call.epoch, call.requiredEpoch),
-                    call.underRepair,
-                    confirmed,
-                    call.callCount,
-                    call.pausedMillis,
-                    call.saturated || (!call.queryHandler && session.findSaturation() != null),
-                    call.mayHaveOutputs()));
+            session.send(nodeId, createReply(callId, call, output, confirmed));
         }
 
         @Override
         public void respond(Call call, CallOutput output) {
-            if (call.isInChildRequest() && !call.committed && output.outcome() != Outcome.REQUEST_UNDONE) {
-                answerSink.accept(new CallMessage.Deferred(callId, output.getMessage()));
-            } else if (!call.replied) {
+            if (!call.replied) {
                 reply(call, output, true);
             } else if (output.outcome() == Outcome.OK) {
                 confirmations.add(nodeId, callId);
@@ -78,11 +64,7 @@ public final class IncomingCalls {
         @Override
         public void redirect(Call call, int ownerId) {
             stopAwaitingConfirmation(call);
-            if (call.isInChildRequest()) {
-                answerSink.accept(new CallMessage.Deferred(callId, context.info.getName() + " no longer owns the key"));
-            } else {
-                session.send(ownerId, new CallMessage.RedirectedInvoke(nodeId, invoke));
-            }
+            session.send(ownerId, new CallMessage.RedirectedInvoke(nodeId, invoke));
         }
     }
 
@@ -103,51 +85,53 @@ public final class IncomingCalls {
     }
 
     public void onInvoke(int senderNodeId, CallMessage.Invoke invoke) {
-        startCall(senderNodeId, invoke, answer -> session.send(senderNodeId, answer));
-    }
-
-    public void onLinkInvoke(int senderNodeId, long linkId, CallMessage.Invoke invoke) {
-        if (senderNodeId == context.info.id()) {
-            onInvoke(senderNodeId, invoke);
-            return;
-        }
-        Consumer<CallMessage> answerSink = parts.incomingLinks.acceptCall(senderNodeId, linkId, invoke.callId());
-        if (answerSink != null) {
-            startCall(senderNodeId, invoke, answerSink);
-        }
-    }
-
-    private void startCall(int senderNodeId, CallMessage.Invoke invoke, Consumer<CallMessage> answerSink) {
-        Caller caller = new Caller(senderNodeId, invoke, answerSink);
-        HandlerInfo handler = context.code.findHandler(invoke.handler());
-        // The caller's view decides: it sends its confirmation only if it expected a command handler.
-        Call call = new Call(
-                caller,
-                invoke.request(),
-                invoke.epoch(),
-                invoke.callPath(),
-                invoke.key(),
-                invoke.handler(),
-                invoke.input(),
-                invoke.queryHandler() || (handler != null && handler.query()));
-        call.callBudget = invoke.callBudget();
+        Caller caller = new Caller(senderNodeId, invoke);
+        Call call = createCall(caller, invoke);
         call.callerConfirmed = invoke.callerConfirmed();
         if (!call.callerConfirmed && !call.queryHandler) {
             unconfirmedCalls.put(new CallKey(senderNodeId, invoke.callId()), call);
         }
-        if (handler == null || (invoke.queryHandler() && !handler.query())) {
-            String kind = handler == null ? "handler " : "query handler ";
-            caller.respond(
-                    call,
-                    CallOutput.createFailure(
-                            Outcome.INVALID_REQUEST,
-                            "service " + context.info.service() + " has no " + kind + invoke.handler()));
+        if (call.findHandlerError(context) instanceof String error) {
+            caller.respond(call, CallOutput.createFailure(Outcome.INVALID_REQUEST, error));
         } else if (parts.stop.refusesCall(call.request)) {
             caller.respond(
                     call, CallOutput.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
         } else {
             parts.runner.start(call);
         }
+    }
+
+    Call createCall(Origin origin, CallMessage.Invoke invoke) {
+        session.clock.observeTimestamp(invoke.timestamp());
+        // The caller's view decides: it sends its confirmation only if it expected a command handler.
+        boolean queryHandler = invoke.queryHandler()
+                || (context.code.findHandler(invoke.handler()) instanceof HandlerInfo handler && handler.query());
+        Call call = new Call(
+                origin,
+                invoke.request(),
+                invoke.epoch(),
+                invoke.callPath(),
+                invoke.key(),
+                invoke.handler(),
+                invoke.input(),
+                queryHandler);
+        call.callBudget = invoke.callBudget();
+        return call;
+    }
+
+    CallMessage.Reply createReply(long callId, Call call, CallOutput output, boolean confirmed) {
+        return new CallMessage.Reply(
+                callId,
+                output.outcome(),
+                output.body(),
+                Math.max(call.epoch, call.requiredEpoch),
+                call.underRepair,
+                confirmed,
+                call.callCount,
+                call.pausedMillis,
+                call.saturated || (!call.queryHandler && session.findSaturation() != null),
+                call.mayHaveOutputs(),
+                call.query ? Timestamps.NONE : session.clock.getTimestamp());
     }
 
     public void onCallerConfirm(int senderNodeId, CallMessage.CallerConfirm confirm) {

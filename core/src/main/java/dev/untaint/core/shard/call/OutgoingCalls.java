@@ -3,6 +3,7 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
@@ -15,12 +16,12 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a step's calls, each at most once, and resumes the caller when all have ended. */
+/** Sends a step's calls, each of which runs at most once, and resumes the caller when all have ended. */
 public final class OutgoingCalls {
     private static final long MAX_JOIN_BYTES = 64 << 20;
 
     /** The calls of one step. */
-    private static final class Join {
+    private final class Join {
         final Call caller;
         final CallOutput[] outputs;
         final long pausedMillisBefore;
@@ -33,6 +34,8 @@ public final class OutgoingCalls {
         int pendingCount;
         /** Early replies. They count for the caller only once it resumes, since no sibling depends on them. */
         int unconfirmedCount;
+        /** Why a resumable callee has ended without all its steps. */
+        @Nullable String stopReason;
 
         Join(Call caller, int callCount) {
             this.caller = caller;
@@ -52,7 +55,8 @@ public final class OutgoingCalls {
                     target.queryHandler(),
                     callerConfirmed,
                     target.input(),
-                    callBudget);
+                    callBudget,
+                    caller.query ? Timestamps.NONE : session.clock.getTimestamp());
         }
     }
 
@@ -102,14 +106,14 @@ public final class OutgoingCalls {
         }
     }
 
-    /** One call of a child request. */
-    private final class ChildCallee extends OutgoingLinks.LinkedCall {
+    /** One call of a resumable request. */
+    private final class ResumableCallee extends OutgoingAttempts.Entry {
         final Join join;
         final int index;
         final String path;
         final int callBudget;
 
-        ChildCallee(Join join, int index, CallTarget target, String path, int callBudget) {
+        ResumableCallee(Join join, int index, CallTarget target, String path, int callBudget) {
             super(join.caller, target);
             this.join = join;
             this.index = index;
@@ -123,12 +127,19 @@ public final class OutgoingCalls {
         }
 
         @Override
-        public void onReply(CallMessage.Reply reply) {
+        void onReply(CallMessage.Reply reply) {
             if (reply.outcome() == Outcome.OUTCOME_UNKNOWN) {
-                // A handler that caught this failure would hide that the request is incomplete.
-                parts.runner.abort(caller, reply.outcome(), new CallOutput(reply.outcome(), reply.body()).getMessage());
+                join.stopReason = new CallOutput(reply.outcome(), reply.body()).getMessage();
+            }
+            acceptReply(join, index, !target.queryHandler(), reply);
+        }
+
+        @Override
+        void onTimeout(String reason) {
+            if (target.queryHandler()) {
+                complete(join, index, CallOutput.createFailure(Outcome.UNAVAILABLE, reason));
             } else {
-                acceptReply(join, index, !target.queryHandler(), reply);
+                parts.runner.abort(caller, Outcome.UNAVAILABLE, reason);
             }
         }
     }
@@ -198,8 +209,8 @@ public final class OutgoingCalls {
         int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
                 .id();
         caller.outputSourceCount += target.queryHandler() ? 0 : 1;
-        if (caller.isInChildRequest()) {
-            parts.outgoingLinks.start(new ChildCallee(join, index, target, path, callBudget));
+        if (caller.attempt != null) {
+            parts.outgoingAttempts.start(new ResumableCallee(join, index, target, path, callBudget));
             return;
         }
         Callee callee = new Callee(nodeId, join, index, target, path, callBudget);
@@ -243,7 +254,7 @@ public final class OutgoingCalls {
 
     public void onReply(int senderNodeId, CallMessage.Reply reply) {
         if (!(parts.pendingReplies.find(reply.callId()) instanceof Callee callee)) {
-            parts.outgoingLinks.onReply(senderNodeId, reply);
+            parts.outgoingAttempts.onReply(senderNodeId, reply);
             return;
         }
         if (callee.replied) {
@@ -263,6 +274,7 @@ public final class OutgoingCalls {
 
     private void acceptReply(Join join, int index, boolean command, CallMessage.Reply reply) {
         Call caller = join.caller;
+        session.clock.observeTimestamp(reply.timestamp());
         caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
         caller.callCount += reply.callCount();
         caller.outputSourceCount -= command && !reply.mayHaveOutputs() ? 1 : 0;
@@ -332,6 +344,11 @@ public final class OutgoingCalls {
         caller.confirmationWait = null;
         caller.unconfirmedCalleeCount += join.unconfirmedCount;
         caller.callOutputs = Arrays.asList(join.outputs);
-        parts.admission.requestStep(caller);
+        if (join.stopReason == null) {
+            parts.admission.requestStep(caller);
+        } else {
+            // A handler that caught this failure would hide that the request is incomplete.
+            parts.resumption.stop(caller, join.stopReason);
+        }
     }
 }

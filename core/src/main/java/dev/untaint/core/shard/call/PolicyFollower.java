@@ -2,7 +2,6 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.shard.outbox.EffectHolds;
@@ -44,7 +43,11 @@ public final class PolicyFollower {
 
     /** Returns whether {@code call} is a client's command that has not started, and whose principal is contained. */
     boolean refusesCall(Call call) {
-        return call.request.id() == Ids.NONE && !call.query && policy.findContainment(call.request.principal()) != null;
+        return call.stepCount == 0
+                && call.isRoot()
+                && call.childDueMillis == 0
+                && !call.query
+                && policy.findContainment(call.request.principal()) != null;
     }
 
     public void onPolicy(Policy next) {

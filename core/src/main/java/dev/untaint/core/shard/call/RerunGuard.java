@@ -37,6 +37,13 @@ final class RerunGuard {
         traits = context.code.getTraits();
         emitSites = new EmitSites(service, call.key, call.handler, call.path);
         this.keyWrites = keyWrites;
+        for (Op output : call.attempt == null ? List.<Op>of() : call.attempt.repeatedOutputs) {
+            if (output instanceof Op.Emit emit) {
+                emitSites.createNextSite(emit.type());
+            } else if (output instanceof Op.Send send) {
+                onSend(send.service(), send.key(), send.handler());
+            }
+        }
     }
 
     /** Gives {@code call} its guard if it needs one. Returns false if its next step must wait for that. */

@@ -8,6 +8,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.ResubmissionResult;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.resubmission.Candidate;
@@ -199,7 +200,9 @@ public final class Resubmitter {
                 List.of(send),
                 null,
                 0,
-                null));
+                null,
+                session.clock.createTimestamp(timeMillis),
+                StepDetails.NONE));
         parts.outbox.add(new StoredSend(sender, shardEpoch, send), position);
         runningIds.add(requestId);
         permits--;

@@ -1,14 +1,25 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.QueryRead;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Suspension;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.RecordedStep;
+import dev.untaint.core.step.StepResult;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.StoredSend;
 import java.util.ArrayList;
@@ -17,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits a step that has ended: its record, its writes in the cache, and its sends and emits in the outboxes. */
 final class StepRecorder {
+    /** An append has this much capacity beside the largest step and its input. */
+    private static final int MIN_DETAILS_BYTES = 256 << 10;
+    /** The most that a step records only for a replay. */
+    private static final int MAX_OPTIONAL_DETAILS_BYTES = 4 << 20;
+
+    private static final int FIELD_OVERHEAD_BYTES = 16;
+
+    final CodeVersions codeVersions;
+
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
@@ -26,19 +46,23 @@ final class StepRecorder {
         this.parts = parts;
         session = parts.session;
         context = parts.context;
+        codeVersions = new CodeVersions(session, context);
         trackingEnabled = context.options.trackingEnabled();
     }
 
-    /** {@code outcome} is present if the step is the last of its call. The key must still be locked. */
-    void commit(ActiveStep step, @Nullable Outcome outcome) {
+    /** {@code output} is present if the step is the last of its call. The key must still be locked. */
+    void commit(ActiveStep step, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
         List<Op> ops = step.executor.getOps();
         if (!ops.isEmpty() && (call.query || !trackingEnabled)) {
             call.writePosition = Math.max(call.writePosition, step.key.lastStepPosition);
         }
-        if (!call.query) {
-            boolean failed = outcome != null && outcome != Outcome.OK;
-            commitCommandStep(step, failed ? step.executor.getObservations() : ops, outcome);
+        if (output == null && result instanceof StepResult.AwaitConfirmations && ops.isEmpty()) {
+            call.transcript.observedTimeMillis = hasReadTime(step) ? step.getTimeMillis() : 0;
+        } else if (!call.query) {
+            boolean failed = output != null && output.outcome() != Outcome.OK;
+            commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
+            call.transcript.observedTimeMillis = 0;
             if (call.guard != null) {
                 call.guard
                         .takeRecords(failed)
@@ -56,15 +80,22 @@ final class StepRecorder {
         }
     }
 
-    private void commitCommandStep(ActiveStep step, List<Op> stepOps, @Nullable Outcome outcome) {
+    private void commitCommandStep(ActiveStep step, List<Op> stepOps, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
-        List<Op> ops = trackingEnabled ? stepOps : removeTracking(stepOps);
+        boolean resumable = call.attempt != null;
+        boolean detailed = trackingEnabled || resumable;
+        List<Op> ops = trackingEnabled || (resumable && output == null) ? stepOps : removeTracking(stepOps);
         boolean first = call.isRoot() && call.stepCount == 1;
-        boolean marker = first && call.childDueMillis != 0;
-        boolean rootBoundary = trackingEnabled && call.isRoot() && (first || outcome != null);
-        if (ops.isEmpty() && !marker && !rootBoundary) {
+        int digest = detailed && output == null ? call.transcript.beginSuspension(result) : 0;
+        boolean awaited = !ops.isEmpty()
+                || (detailed && first)
+                || (resumable && isNeededToResume(step, result, output))
+                || (trackingEnabled && call.isRoot() && output != null && isResubmittableClientRequest(call));
+        if (!awaited && !(detailed && hasDetailsToRecord(step, result, output))) {
             return;
         }
+        StepDetails details = detailed ? createDetails(step, ops, digest, output) : StepDetails.NONE;
+        codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
                 call.guard == null ? call.request : call.guard.getRecordedRequest(),
                 call.path,
@@ -74,25 +105,143 @@ final class StepRecorder {
                 call.epoch,
                 ops,
                 first && trackingEnabled ? call.input : null,
-                marker ? call.childDueMillis : 0,
-                call.isRoot() ? outcome : null);
+                first ? call.childDueMillis : 0,
+                call.isRoot() && output != null ? output.outcome() : null,
+                detailed ? session.clock.createTimestamp(step.getTimeMillis()) : Timestamps.NONE,
+                details);
         long position = session.stream.append(record);
         parts.policy.writeGuards.onStep(record, position);
-        // Only a resubmission depends on a record that holds only the outcome: it skips a request without one.
-        if (first || !ops.isEmpty() || isResubmittableClientRequest(call)) {
+        if (awaited) {
             call.readPosition = position;
         }
-        if (marker) {
+        if (record.childDueMillis() != 0) {
             call.markerPosition = position;
             call.writePosition = position;
         }
-        for (Op op : ops) {
+        if (details.resumePoint() instanceof ResumePoint point) {
+            parts.journal.add(record, point, position);
+        }
+        if (call.keyedRun != null && !details.pairedEmits().isEmpty()) {
+            parts.resumption.onEmitsPaired(position);
+            context.count(
+                    Counter.EFFECTS_NOT_REPEATED,
+                    details.pairedEmits().stream()
+                            .filter(StepDetails.PairedEmit::withheld)
+                            .count());
+        }
+        if (resumable && call.isRoot() && output != null) {
+            recordRequestEnd(call, output);
+        }
+        applyOps(step, record, position);
+    }
+
+    /**
+     * Returns whether a step without recorded ops must be durable before its resumable call goes on. Any other step
+     * follows from the earlier records and from the callees' journals, and causes nothing but reads.
+     */
+    private static boolean isNeededToResume(ActiveStep step, StepResult result, @Nullable CallOutput output) {
+        Call call = step.call;
+        if (hasReadTime(step)
+                || call.transcript.hasUnrepeatableReply()
+                || !step.getPairedEmits().isEmpty()
+                || !step.executor.getOps().isEmpty()) {
+            return true;
+        } else if (output != null) {
+            return call.isRoot() || output.outcome() != Outcome.OK;
+        }
+        return call.transcript.recordCount == 0
+                || result instanceof StepResult.Await
+                || (result instanceof StepResult.Call(List<CallTarget> targets)
+                        && !targets.stream().allMatch(CallTarget::queryHandler));
+    }
+
+    /** Returns whether a step without ops gets a record, for which nothing waits. */
+    private static boolean hasDetailsToRecord(ActiveStep step, StepResult result, @Nullable CallOutput output) {
+        Call call = step.call;
+        return hasReadTime(step)
+                || call.transcript.isFull()
+                || (output != null
+                        ? call.transcript.stepIndex > 0
+                        : call.attempt != null && result instanceof StepResult.Sleep);
+    }
+
+    private static boolean hasReadTime(ActiveStep step) {
+        return step.executor.hasReadTime() || step.call.transcript.observedTimeMillis != 0;
+    }
+
+    /** Must run before the step's writes are applied. */
+    private StepDetails createDetails(ActiveStep step, List<Op> ops, int digest, @Nullable CallOutput output) {
+        Call call = step.call;
+        Attempt attempt = call.attempt;
+        int recordIndex = call.transcript.recordCount;
+        long capacityBytes = MIN_DETAILS_BYTES
+                + Math.clamp(
+                        Limits.MAX_STEP_BYTES - step.executor.getRecordBytes(),
+                        0,
+                        attempt == null ? MAX_OPTIONAL_DETAILS_BYTES : Limits.MAX_STEP_BYTES);
+        byte[] body = output != null && (call.isRoot() || attempt != null) && output.body().length <= capacityBytes
+                ? output.body()
+                : null;
+        List<ResumePoint.ObservedField> fields = attempt != null && output == null
+                ? RecordedStep.listObservedFields(ops, step.key, context.options.limits())
+                : List.of();
+        long bytes = (body == null ? 0 : body.length) + call.transcript.getUnrecordedBytes();
+        for (ResumePoint.ObservedField observed : fields) {
+            bytes += FIELD_OVERHEAD_BYTES + 3L * observed.field().length() + Limits.getValueBytes(observed.value());
+        }
+        boolean incomplete = bytes > capacityBytes || (attempt != null && attempt.stopped);
+        List<Suspension> suspensions = call.transcript.takeSuspensions();
+        ResumePoint point = attempt == null || (call.childDueMillis != 0 && recordIndex == 0 && output != null)
+                ? null
+                : new ResumePoint(
+                        attempt.owner,
+                        recordIndex,
+                        call.callCount,
+                        call.mayHaveOutputs(),
+                        digest,
+                        incomplete ? List.of() : fields);
+        return new StepDetails(
+                call.transcript.stepIndex,
+                recordIndex == 0 && !call.isRoot() && trackingEnabled ? call.input : null,
+                incomplete ? List.of() : suspensions,
+                incomplete,
+                output == null ? null : output.outcome(),
+                body,
+                output == null || output.outcome() == Outcome.OK ? step.getPairedEmits() : List.of(),
+                call.keyedRun,
+                point);
+    }
+
+    /** Adds a child's outcome to its marker, or lists a client's command that cannot be completed. */
+    private void recordRequestEnd(Call call, CallOutput output) {
+        long id = call.request.id();
+        if (call.childDueMillis != 0 && call.stepCount > 1) {
+            call.markerPosition = session.stream.appendAttached(
+                    new StreamRecord.ChildFinished(id, call.childDueMillis, output.outcome()));
+        } else if (call.childDueMillis == 0 && output.outcome() == Outcome.OUTCOME_UNKNOWN) {
+            parts.outbox.interruptedChildren.add(
+                    new ChildSummary(
+                            id,
+                            Ids.NONE,
+                            call.request.principal(),
+                            context.info.service(),
+                            call.key,
+                            call.handler,
+                            Ids.getTimeMillis(id)),
+                    output.getMessage());
+        }
+    }
+
+    private void applyOps(ActiveStep step, StreamRecord.Step record, long position) {
+        Call call = step.call;
+        for (Op op : record.ops()) {
             switch (op) {
                 case Op.Write write -> {
                     step.key.write(write.field(), write.after(), position);
                     step.key.lastStepPosition = position;
                 }
-                case Op.Send send -> parts.outbox.add(new StoredSend(record.request(), call.epoch, send), position);
+                case Op.Send send ->
+                    parts.outbox.add(new StoredSend(record.request(), call.epoch, send, call.keyedRun), position);
                 case Op.Emit emit ->
                     parts.effects.add(
                             new StoredEffect(call.key, call.request.id(), call.request.principal(), emit), position);
@@ -104,6 +253,7 @@ final class StepRecorder {
         }
     }
 
+    /** A resubmission skips a request whose outcome is not recorded. */
     private boolean isResubmittableClientRequest(Call call) {
         HandlerInfo handler = context.code.findHandler(call.handler);
         return call.request.parentId() == Ids.NONE && handler != null && handler.resubmittable();

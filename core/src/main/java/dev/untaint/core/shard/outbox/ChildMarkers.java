@@ -4,7 +4,6 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.shard.call.Call;
 import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -30,14 +29,14 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
     private static final int MARKER_HEAP_BYTES = 150;
 
     static final class Marker extends DueQueue.Entry {
-        final Outcome outcome;
+        Outcome outcome;
 
         Marker(long childId, long dueMillis, Outcome outcome) {
             super(childId, dueMillis, MARKER_HEAP_BYTES);
             this.outcome = outcome;
         }
 
-        /** A child that is not running, and whose end is not recorded, has been interrupted. */
+        /** A child whose end is not recorded has an unknown outcome, and the journal has its state. */
         static Marker decode(long childId, byte[] value) {
             StoredMarker stored = StoredMarker.CODEC.decode(value);
             return new Marker(
@@ -101,10 +100,18 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
         return marker == null ? null : marker.outcome;
     }
 
-    public void add(Call root, Outcome outcome) {
-        Marker marker = new Marker(root.request.id(), root.childDueMillis, outcome);
+    public void add(long childId, long dueMillis, Outcome outcome) {
+        Marker marker = new Marker(childId, dueMillis, outcome);
         marker.spillPosition = session.stream.getLastPosition();
         addMarker(marker);
+    }
+
+    /** A resumed child has ended. If its marker is spilled, the journal has the outcome until the store does. */
+    public void updateOutcome(long childId, Outcome outcome) {
+        Marker marker = markers.get(childId);
+        if (marker != null) {
+            marker.outcome = outcome;
+        }
     }
 
     public void onTick(long nowMillis) {

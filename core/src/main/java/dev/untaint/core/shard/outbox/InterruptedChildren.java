@@ -1,5 +1,7 @@
 package dev.untaint.core.shard.outbox;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.InspectionMessage.ChildList;
@@ -7,8 +9,7 @@ import dev.untaint.core.message.InspectionMessage.ListChildren;
 import dev.untaint.core.message.InspectionMessage.WaitingChild;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -19,11 +20,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Lists this shard's child requests that need attention. One that was interrupted stays in the store until an
- * administrator dismisses it. Those that wait are in the {@link Outbox}.
+ * Lists the child requests that this shard has sent, and its commands with an idempotency key, that need attention. One
+ * that cannot be resumed stays in the store until an administrator dismisses it. Those that wait are in the {@link Outbox}.
  */
 public final class InterruptedChildren {
     private static final int MAX_LISTED_WAITING_CHILDREN = 1_000;
+    private static final int MAX_REASON_LENGTH = 300;
 
     private final SessionScope session;
     private final ShardContext context;
@@ -32,12 +34,14 @@ public final class InterruptedChildren {
     /** The children whose dismissal is not yet durable. */
     private final LongOpenHashSet dismissingIds = new LongOpenHashSet();
 
+    private Topology countedTopology;
     private long count;
 
     InterruptedChildren(SessionScope session, ShardContext context, Outbox outbox) {
         this.outbox = outbox;
         this.session = session;
         this.context = context;
+        countedTopology = context.topology;
     }
 
     public long getCount() {
@@ -45,13 +49,31 @@ public final class InterruptedChildren {
     }
 
     public void restore(Runnable onDone) {
-        createScan().readAll(page -> count += selectOwnChildren(page).size(), onDone);
+        createScan().readAll(page -> count += selectOwnEntries(page).size(), onDone);
     }
 
-    /** Follows the record that takes {@code child} out of the outbox. */
-    void add(RequestInfo child, Op.Send send) {
-        session.stream.appendAttached(new StreamRecord.SendInterrupted(ChildSummary.create(child, send)));
+    /** Follows the record that ends {@code request}. */
+    public void add(ChildSummary request, String reason) {
+        session.stream.appendAttached(new StreamRecord.RequestInterrupted(
+                request, reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))));
         count++;
+    }
+
+    /** Stops counting the commands whose keys have another owner now. */
+    void onLayoutChanged() {
+        Topology previous = countedTopology;
+        Topology next = context.topology;
+        countedTopology = next;
+        if (count > 0) {
+            session.stream.awaitDurable(
+                    session.stream.getLastPosition(),
+                    () -> createScan()
+                            .readAll(
+                                    page -> count -= page.stream()
+                                            .filter(entry -> isOwn(entry, previous) && !isOwn(entry, next))
+                                            .count(),
+                                    () -> {}));
+        }
     }
 
     /** A shard that is not serving stays silent. */
@@ -68,7 +90,7 @@ public final class InterruptedChildren {
                                         senderNodeId,
                                         new ChildList(
                                                 question.inspectionId(),
-                                                selectOwnChildren(page.entries),
+                                                selectOwnEntries(page.entries),
                                                 page.isFull() ? page.lastId : Ids.NONE,
                                                 page.isFull() ? List.of() : listWaitingChildren()))));
     }
@@ -82,7 +104,8 @@ public final class InterruptedChildren {
         dismissingIds.addAll(childIds);
         session.storeWriter.submit(
                 () -> childIds.longStream()
-                        .filter(id -> isOwnChild(id) && context.store.get(Table.INTERRUPTED.createKey(id)) != null)
+                        .filter(id -> context.store.get(Table.INTERRUPTED.createKey(id)) instanceof byte[] value
+                                && isOwn(InterruptedRequest.decode(value), context.topology))
                         .toArray(),
                 session.guard(listedIds -> {
                     count -= listedIds.length;
@@ -114,18 +137,23 @@ public final class InterruptedChildren {
                 : new WaitingChild(child, entry.waiting.cause(), entry.waiting.reason());
     }
 
-    private TableScan<ChildSummary> createScan() {
+    private TableScan<InterruptedRequest> createScan() {
         return new TableScan<>(
-                session, context.store, Table.INTERRUPTED, (_, value) -> ChildSummary.CODEC.decode(value));
+                session, context.store, Table.INTERRUPTED, (_, value) -> InterruptedRequest.decode(value));
     }
 
-    private List<ChildSummary> selectOwnChildren(List<ChildSummary> children) {
-        return children.stream().filter(child -> isOwnChild(child.id())).toList();
+    private List<InterruptedRequest> selectOwnEntries(List<InterruptedRequest> entries) {
+        return entries.stream().filter(entry -> isOwn(entry, context.topology)).toList();
     }
 
     /** The store also has the entries of the shard from which this one was split. */
-    private boolean isOwnChild(long childId) {
-        return Ids.getShardId(childId) == context.info.id();
+    private boolean isOwn(InterruptedRequest entry, Topology topology) {
+        ChildSummary request = entry.request();
+        if (request.parentId() != Ids.NONE) {
+            return Ids.getShardId(request.id()) == context.info.id();
+        }
+        return topology.findOwner(request.service(), request.key()) instanceof ShardInfo owner
+                && owner.id() == context.info.id();
     }
 
     private void send(int nodeId, InspectionMessage message) {

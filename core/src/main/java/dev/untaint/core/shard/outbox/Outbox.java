@@ -5,6 +5,7 @@ import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.message.MessagePolicy;
+import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
@@ -179,6 +180,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
 
     /** Moves all entries to their keys' present owners. Until a spilled one has moved, it bounds every watermark. */
     public void rerouteEntries() {
+        interruptedChildren.onLayoutChanged();
         for (SendRoute route : List.copyOf(routes.values())) {
             for (PendingSend entry : List.copyOf(route.unsettled)) {
                 int ownerId = context.topology.followSplits(route.nodeId, entry.send.key());
@@ -225,6 +227,11 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         }
     }
 
+    /** Returns false only if the child request has ended or was dropped. Throws what a read of the store throws. */
+    public boolean isPending(long childId) {
+        return entries.containsKey(childId) || context.store.get(Table.SEND.createKey(childId)) != null;
+    }
+
     public int findReceiver(long childId) {
         PendingSend entry = entries.get(childId);
         return entry == null ? MessagePolicy.NO_RESPONDER : entry.receiverId;
@@ -237,7 +244,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
             if (ended.saturated()) {
                 receiverSaturatedUntilMillis = context.getMonotonicMillis() + SATURATION_MILLIS;
             }
-            complete(entry, ended.outcome());
+            complete(entry, ended.outcome(), ended.interruptionReason());
         }
     }
 
@@ -277,7 +284,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
             if (!undone) {
                 entry.epoch = resultEpoch;
             } else if (!entry.completed) {
-                complete(entry, Outcome.REQUEST_UNDONE);
+                complete(entry, Outcome.REQUEST_UNDONE, "");
             }
             requeueRetiredEntries();
         });
@@ -298,7 +305,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         }
     }
 
-    private void complete(PendingSend entry, Outcome outcome) {
+    private void complete(PendingSend entry, Outcome outcome, String interruptionReason) {
         entry.completed = true;
         entries.remove(entry.id);
         pendingCount--;
@@ -310,7 +317,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
         if (outcome.isInterruption()) {
-            interruptedChildren.add(entry.child, entry.send);
+            interruptedChildren.add(ChildSummary.create(entry.child, entry.send), interruptionReason);
         }
         if (entry.child.rerun() != null) {
             host.onRerunEnded(entry.child, entry.send, outcome);
@@ -374,6 +381,8 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
                         entry.send.handler(),
                         entry.send.input(),
                         entry.dueMillis,
-                        watermark));
+                        watermark,
+                        session.clock.getTimestamp(),
+                        entry.keyedRun));
     }
 }

@@ -6,6 +6,7 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.store.StoredSend;
@@ -18,6 +19,7 @@ final class PendingSend extends DueQueue.Entry {
 
     final RequestInfo child;
     final Op.Send send;
+    final @Nullable KeyedRun keyedRun;
     int receiverId;
     int epoch;
     long redeliveryMillis;
@@ -37,6 +39,7 @@ final class PendingSend extends DueQueue.Entry {
                         + stored.sender().principal().length());
         child = stored.getChild();
         send = stored.send();
+        keyedRun = stored.keyedRun();
         epoch = stored.epoch();
     }
 

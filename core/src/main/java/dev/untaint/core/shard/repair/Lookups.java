@@ -35,11 +35,17 @@ public final class Lookups {
     private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
     private RecentMembers recent = new RecentMembers(0, Long.MAX_VALUE, new long[0]);
     private long resendMillis;
+    private int expiredEpoch;
 
     Lookups(RepairFollower repair) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
+    }
+
+    /** Returns the {@link StreamMessage.LookupResult#expiredEpoch} of the last result. */
+    public int getExpiredEpoch() {
+        return expiredEpoch;
     }
 
     public void onRecentMembers(RecentMembers members) {
@@ -67,6 +73,7 @@ public final class Lookups {
     public void onResult(StreamMessage.LookupResult result) {
         Batch batch = inFlight.remove(result.lookupId());
         if (batch != null) {
+            expiredEpoch = result.expiredEpoch();
             LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
             for (Item item : batch.items()) {
                 item.listener()

@@ -5,6 +5,7 @@ import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -15,18 +16,29 @@ import java.util.function.Function;
  * @param sends only the resubmitted requests
  */
 public record RecoveredState(
-        int epoch, int finishedEpoch, long changedFields, Map<Long, StoredSend> sends, Map<Long, Long> watermarks) {
+        int epoch,
+        int finishedEpoch,
+        long changedFields,
+        Map<Long, StoredSend> sends,
+        Map<Long, Long> watermarks,
+        long timestampLimitMillis,
+        long attemptWatermark,
+        Map<Long, String> codeVersions) {
 
     /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
     static RecoveredState read(Store store) {
         DueQueueGroup.deleteQueues(store);
         Map<Long, Long> repair = readTable(store, Table.REPAIR, StoreLayout.NUMBER_CODEC::decode);
+        Map<Long, Long> clock = readTable(store, Table.CLOCK, StoreLayout.NUMBER_CODEC::decode);
         return new RecoveredState(
                 repair.getOrDefault(StoreLayout.REPAIR_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
                 readResubmittedSends(store),
-                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode));
+                readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
+                clock.getOrDefault(StoreLayout.CLOCK_LIMIT_MILLIS, 0L),
+                clock.getOrDefault(StoreLayout.CLOCK_ATTEMPT_WATERMARK, 0L),
+                readTable(store, Table.CODE_VERSION, value -> new String(value, StandardCharsets.UTF_8)));
     }
 
     private static Map<Long, StoredSend> readResubmittedSends(Store store) {

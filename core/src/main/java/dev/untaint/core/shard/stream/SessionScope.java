@@ -17,6 +17,7 @@ public abstract class SessionScope {
 
     public final StoreWriter storeWriter;
     public final StreamWriter stream;
+    public final HybridClock clock;
 
     protected final ShardContext context;
     protected boolean draining;
@@ -30,6 +31,7 @@ public abstract class SessionScope {
         this.storeWriter = storeWriter;
         this.onCorruption = onCorruption;
         stream = new StreamWriter(this, context);
+        clock = new HybridClock(context, stream);
     }
 
     public abstract boolean isRecovered();
@@ -99,5 +101,17 @@ public abstract class SessionScope {
 
     public boolean isDraining() {
         return draining;
+    }
+
+    /** Returns whether the store has the record at {@code position}. */
+    public boolean isStored(long position) {
+        // The applied position is 0 from a recovery until the next write.
+        return storeWriter.getAppliedPosition() >= position
+                || (stream.isDurable(position) && storeWriter.getBacklogBytes() == 0);
+    }
+
+    /** Returns whether the stream has all records of the last activated repair. */
+    public boolean isRepairFinished() {
+        return createSummary() instanceof StreamSummary summary && summary.finishedEpoch() == summary.epoch();
     }
 }

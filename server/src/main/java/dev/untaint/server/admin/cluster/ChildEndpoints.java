@@ -82,8 +82,7 @@ public final class ChildEndpoints {
         ChildList page = firstPage;
         while (page != null) {
             page.interrupted()
-                    .forEach(child -> sink.accept(
-                            createRow(shard, child, "interrupted", "it may have committed only some of its steps")));
+                    .forEach(child -> sink.accept(createRow(shard, child.request(), "interrupted", child.reason())));
             page.waiting()
                     .forEach(waiting -> sink.accept(
                             createRow(shard, waiting.child(), Json.formatConstant(waiting.cause()), waiting.reason())));
@@ -109,7 +108,7 @@ public final class ChildEndpoints {
                 .put("key", child.key())
                 .put("handler", child.handler())
                 .put("principal", child.principal())
-                .put("parent_request_id", Ids.formatRequestId(child.parentId()))
+                .put("parent_request_id", child.parentId() == Ids.NONE ? null : Ids.formatRequestId(child.parentId()))
                 .put("due_at", Json.formatTime(child.dueMillis()));
     }
 
@@ -128,9 +127,23 @@ public final class ChildEndpoints {
         services.local()
                 .submit(context, "children.dismiss", "cluster", requestIds.toString(), new MetadataCommand.Barrier());
         int dismissedCount = idsBySender.entrySet().stream()
-                .mapToInt(entry -> dismissOnShard(entry.getKey(), entry.getValue()))
+                .mapToInt(entry -> dismissInService(entry.getKey(), entry.getValue()))
                 .sum();
         Json.respond(context, Map.of("dismissed", dismissedCount));
+    }
+
+    /** A client's command is listed by the owner of its key, which after a split is not the shard in its id. */
+    private int dismissInService(int shardId, List<Long> requestIds) {
+        int count = dismissOnShard(shardId, requestIds);
+        String service = services.getTopology().getShard(shardId).service();
+        for (ShardInfo shard : services.getTopology().getShards()) {
+            if (count < requestIds.size()
+                    && shard.id() != shardId
+                    && shard.service().equals(service)) {
+                count += dismissOnShard(shard.id(), requestIds);
+            }
+        }
+        return count;
     }
 
     private int dismissOnShard(int shardId, List<Long> childIds) {

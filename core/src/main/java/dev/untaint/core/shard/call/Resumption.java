@@ -1,0 +1,231 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.record.CallId;
+import dev.untaint.core.record.CallOwner;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.shard.stream.Counter;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.StepContext;
+import dev.untaint.core.step.StepResult;
+import dev.untaint.core.store.StoredCall;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what an attempt of a resumable call does, from the {@link CallJournal}: it starts the call, continues it, or
+ * gets its recorded output. Attempts of one call run one after another. Each passes {@link Admission} first, so a lease,
+ * a split, a containment and a repair apply to it as to any step. Owner thread only.
+ */
+final class Resumption {
+    private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
+
+    /** Takes the place of a handler that cannot go on. */
+    private record StoppedExecution(String reason) implements Execution {
+        @Override
+        public void resume(StepContext step) {
+            step.end(new StepResult.Fail(Outcome.OUTCOME_UNKNOWN, reason));
+        }
+
+        @Override
+        public void abort() {}
+    }
+
+    private final CallComponents parts;
+    private final SessionScope session;
+    private final ShardContext context;
+    /** The {@link CallId} or {@link CallJournal.KeyDigest} of each call that has an attempt in progress. */
+    private final Set<Object> activeKeys = new HashSet<>();
+
+    private int effectsEpoch;
+    /** With this position, the store has all that {@link EmitPairing} reads. */
+    private long effectsPosition;
+
+    Resumption(CallComponents parts) {
+        this.parts = parts;
+        session = parts.session;
+        context = parts.context;
+    }
+
+    boolean isActive(CallId id, CallOwner owner) {
+        return activeKeys.contains(createActiveKey(id, owner));
+    }
+
+    private static Object createActiveKey(CallId id, CallOwner owner) {
+        return owner instanceof CallOwner.Client client ? new CallJournal.KeyDigest(client) : id;
+    }
+
+    /** Reads what earlier attempts have recorded. Returns false if the call must wait, or has ended. */
+    boolean loadJournal(Call call, Attempt attempt) {
+        CallId id = new CallId(call.request.id(), call.path);
+        if (attempt.activeKey == null) {
+            Object key = createActiveKey(id, attempt.owner);
+            if (!activeKeys.add(key)) {
+                return false;
+            }
+            attempt.activeKey = key;
+        }
+        if (!call.isRoot() && attempt.timestamp <= parts.cleaner.getAttemptWatermark()) {
+            parts.runner.abort(call, Outcome.UNAVAILABLE, "the attempt may be a late duplicate");
+            return false;
+        }
+        CallJournal.Entry entry;
+        try {
+            entry = attempt.owner instanceof CallOwner.Client client
+                    ? parts.journal.findCommand(client)
+                    : parts.journal.findCall(id);
+        } catch (RuntimeException error) {
+            parts.runner.abortOnStoreError(call, error);
+            return false;
+        }
+        attempt.loaded = entry == null ? checkFirstAttempt(call, attempt) : adoptEntry(call, attempt, entry);
+        return attempt.loaded;
+    }
+
+    private boolean checkFirstAttempt(Call call, Attempt attempt) {
+        String error = call.findHandlerError(context);
+        if (attempt.repeated) {
+            parts.runner.reject(call, Outcome.OUTCOME_UNKNOWN, "it has started, and has no record to resume from");
+        } else if (error != null && call.isInChildRequest()) {
+            parts.runner.abort(call, Outcome.UNAVAILABLE, error);
+        } else if (error != null) {
+            parts.runner.reject(call, Outcome.INVALID_REQUEST, error);
+        }
+        return !call.hasEnded();
+    }
+
+    private boolean adoptEntry(Call call, Attempt attempt, CallJournal.Entry entry) {
+        StoredCall stored = entry.call();
+        RecordedOutput output = stored.output();
+        if (output == null && !session.isStored(entry.position())) {
+            return false;
+        }
+        if (attempt.owner instanceof CallOwner.Client) {
+            if (output != null && output.outcome() == Outcome.UNAVAILABLE) {
+                // That run has written nothing, so this one replaces it.
+                KeyedRun run = Objects.requireNonNull(stored.keyedRun());
+                attempt.abortedRunId = run.followsAbortedRun() ? run.firstRequestId() : Ids.NONE;
+                return true;
+            } else if (!attempt.owner.equals(stored.owner())) {
+                parts.runner.reject(
+                        call,
+                        Outcome.INVALID_REQUEST,
+                        "the Idempotency-Key was used with another body, by request "
+                                + Ids.formatRequestId(stored.request().id()));
+                return false;
+            }
+            attempt.ownRequest = call.request;
+            call.request = stored.request();
+            call.epoch = stored.epoch();
+            call.keyedRun = stored.keyedRun();
+        } else if (attempt.owner instanceof CallOwner.Caller caller
+                && !(stored.owner() instanceof CallOwner.Caller first
+                        && first.targetDigest() == caller.targetDigest())) {
+            context.count(Counter.CALLS_DIVERGED);
+            parts.runner.reject(
+                    call, Outcome.OUTCOME_UNKNOWN, "the caller of " + call.handler + " has diverged from its record");
+            return false;
+        }
+        attempt.entry = entry;
+        return true;
+    }
+
+    /** Continues an admitted call from {@code entry}. */
+    void resume(Call call, Attempt attempt, CallJournal.Entry entry) {
+        StoredCall stored = entry.call();
+        attempt.entry = null;
+        call.committed = true;
+        call.callCount = stored.callCount();
+        call.outputSourceCount = stored.mayHaveOutputs() ? 1 : 0;
+        call.readPosition = entry.position();
+        if (stored.output() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
+            context.count(Counter.CALLS_DEDUPLICATED);
+            call.enterState(Call.State.WAITING);
+            parts.runner.finish(call, new CallOutput(outcome, body));
+        } else if (call.findHandlerError(context) instanceof String error) {
+            parts.runner.abort(call, Outcome.UNAVAILABLE, error);
+        } else {
+            context.count(Counter.CALLS_RESUMED);
+            new Reexecution(parts, call, attempt, stored.recordCount()).start();
+        }
+    }
+
+    /**
+     * Takes the result of the lookup of a repeated command. Returns true if a cutover has aborted the command, and the
+     * call now runs it anew.
+     */
+    boolean restartIfAborted(Call call, boolean undone) {
+        if (!(call.attempt instanceof Attempt attempt
+                && attempt.ownRequest instanceof RequestInfo request
+                && attempt.entry instanceof CallJournal.Entry entry)) {
+            return false;
+        }
+        if (undone && entry.call().output() == null) {
+            attempt.abortedRunId = Objects.requireNonNull(call.keyedRun).firstRequestId();
+            attempt.entry = null;
+            call.request = request;
+            call.epoch = Call.NO_EPOCH;
+            call.keyedRun = null;
+            return true;
+        } else if (!undone && call.epoch < parts.repair.lookups.getExpiredEpoch()) {
+            parts.runner.reject(
+                    call,
+                    Outcome.OUTCOME_UNKNOWN,
+                    "a repair that is past retention may have undone the command with this Idempotency-Key");
+        }
+        return false;
+    }
+
+    /** Returns false while a step might repeat an effect of an aborted run, because the store lacks its status. */
+    boolean canPairEmits(Call call, Attempt attempt) {
+        if (call.queryHandler
+                || (attempt.abortedRunId == Ids.NONE
+                        && (call.keyedRun == null || !call.keyedRun.followsAbortedRun()))) {
+            return true;
+        } else if (!session.isRepairFinished()) {
+            return false;
+        } else if (effectsEpoch != parts.repair.getEpoch()) {
+            effectsEpoch = parts.repair.getEpoch();
+            effectsPosition = session.stream.getLastPosition();
+        }
+        return session.isStored(effectsPosition);
+    }
+
+    void onEmitsPaired(long position) {
+        effectsPosition = position;
+    }
+
+    /** Ends a waiting call with a last step whose outcome is unknown, so that its request is listed. */
+    void stop(Call call, String reason) {
+        if (!call.hasEnded() && call.attempt instanceof Attempt attempt) {
+            if (call.isRoot()) {
+                LOG.error(
+                        "request {} is interrupted: {}",
+                        Ids.formatRequestId(call.request.id()),
+                        reason.replaceAll("\\p{Cntrl}", " "));
+            }
+            attempt.stopped = true;
+            CallRunner.releaseExecution(call);
+            call.execution = new StoppedExecution(reason);
+            parts.admission.requestStep(call);
+        }
+    }
+
+    void onAttemptEnded(Call call, Attempt attempt) {
+        if (attempt.activeKey != null) {
+            activeKeys.remove(attempt.activeKey);
+        }
+        if (call.committed && (!call.isRoot() || (call.aborted && call.isInChildRequest()))) {
+            parts.cleaner.add(new CallId(call.request.id(), call.path), attempt.owner);
+        }
+    }
+}

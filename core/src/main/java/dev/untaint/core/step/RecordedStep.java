@@ -1,0 +1,125 @@
+package dev.untaint.core.step;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a step that runs again the values and ids that its record has. It changes nothing. */
+public final class RecordedStep implements KeyView {
+    private static final Codec<Op> OP_CODEC = Codecs.get(Op.class);
+
+    private final List<Op> ops;
+
+    private final NavigableMap<String, Value> values = new TreeMap<>();
+    private final Map<String, Long> versions = new HashMap<>();
+    private final LongArrayList ids = new LongArrayList();
+    private final LongOpenHashSet withheldIds = new LongOpenHashSet(0);
+
+    private int idCount;
+
+    /** {@code record} is null for a step without ops that has none, and otherwise has a resume point. */
+    public RecordedStep(StreamRecord.@Nullable Step record) {
+        ops = record == null ? List.of() : record.ops();
+        for (Op op : ops) {
+            switch (op) {
+                case Op.Write write -> values.putIfAbsent(write.field(), write.before());
+                case Op.Get get -> versions.put(get.field(), get.version());
+                case Op.Send send -> ids.add(send.childId());
+                case Op.Emit emit -> ids.add(emit.effectId());
+                case Op.GetAll _, Op.AtLeast _ -> {}
+            }
+        }
+        if (record != null && record.details().resumePoint() instanceof ResumePoint point) {
+            point.observedFields().forEach(observed -> values.put(observed.field(), observed.value()));
+            for (StepDetails.PairedEmit paired : record.details().pairedEmits()) {
+                if (paired.withheld()) {
+                    ids.add(paired.outputIndex(), paired.effectId());
+                    withheldIds.add(paired.effectId());
+                }
+            }
+        }
+    }
+
+    /** Returns the {@link ResumePoint#observedFields} of a step with {@code ops}, before they are applied to the key. */
+    public static List<ResumePoint.ObservedField> listObservedFields(List<Op> ops, KeyView key, Limits limits) {
+        Map<String, Value> observed = ops.contains(new Op.GetAll()) ? key.getAll(limits) : new TreeMap<>();
+        for (Op op : ops) {
+            if (op instanceof Op.Get get) {
+                observed.put(get.field(), key.getValue(get.field()));
+            } else if (op instanceof Op.AtLeast check) {
+                Value value = key.getValue(check.field());
+                observed.putIfAbsent(
+                        check.field(), value instanceof Value.Bytes ? new Value.Bytes(new byte[0]) : value);
+            }
+        }
+        for (Op op : ops) {
+            if (op instanceof Op.Write write) {
+                observed.remove(write.field());
+            }
+        }
+        List<ResumePoint.ObservedField> fields = new ArrayList<>();
+        observed.forEach((field, value) -> {
+            if (!(value instanceof Value.Absent)) {
+                fields.add(new ResumePoint.ObservedField(field, value));
+            }
+        });
+        return fields;
+    }
+
+    /** Returns the index of the first of {@code actualOps} that differs from the record, or -1 if there is none. */
+    public int findMismatch(List<Op> actualOps) {
+        int commonCount = Math.min(ops.size(), actualOps.size());
+        for (int index = 0; index < commonCount; index++) {
+            if (!Arrays.equals(OP_CODEC.encode(ops.get(index)), OP_CODEC.encode(actualOps.get(index)))) {
+                return index;
+            }
+        }
+        return ops.size() == actualOps.size() ? -1 : commonCount;
+    }
+
+    @Override
+    public Value getValue(String field) {
+        return values.getOrDefault(field, Value.ABSENT);
+    }
+
+    @Override
+    public long getVersion(String field) {
+        return versions.getOrDefault(field, 0L);
+    }
+
+    @Override
+    public NavigableMap<String, Value> getAll(Limits limits) {
+        NavigableMap<String, Value> present = new TreeMap<>(values);
+        present.values().removeIf(Value.Absent.class::isInstance);
+        return present;
+    }
+
+    /** The step has passed the check of the limit. */
+    @Override
+    public int countFields(long limit) {
+        return 0;
+    }
+
+    /** A step that needs more ids than its record has gets a wrong one, so its ops differ. */
+    public long takeId() {
+        return idCount < ids.size() ? ids.getLong(idCount++) : Long.MAX_VALUE;
+    }
+
+    public boolean isWithheld(Op.Emit emit) {
+        return withheldIds.contains(emit.effectId());
+    }
+}

@@ -1,0 +1,232 @@
+package dev.untaint.core.shard;
+
+import static dev.untaint.core.shard.FakeService.DONE;
+import static dev.untaint.core.shard.FakeService.createAdd;
+import static dev.untaint.core.shard.FakeService.createCall;
+import static dev.untaint.core.shard.FakeService.createReturn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.step.StepResult;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commands that clients repeat with an idempotency key. */
+class IdempotencyKeyTest extends ShardFixture {
+    private static final StepResult SLEEP = new StepResult.Sleep(100);
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    IdempotencyKeyTest() {
+        service.define("pay", createAdd(1, SLEEP), createAdd(10, createReturn("paid")));
+    }
+
+    @Test
+    void repetitionGetsTheResponseWhileItRunsAfterItsEndAndAfterCrash() {
+        List<PendingResponse> responses = new ArrayList<>(List.of(pay(), pay()));
+        advance(200);
+        responses.add(pay());
+        crashAfterNextAppend();
+        responses.add(pay());
+
+        assertThat(responses).allSatisfy(response -> {
+            assertThat(getBody(response)).isEqualTo("paid");
+            assertThat(getResponse(response).requestId())
+                    .isEqualTo(getSteps().getFirst().request().id());
+        });
+        assertValue("k", 11);
+    }
+
+    @Test
+    void repetitionResumesUnfinishedCommand() {
+        pay();
+        crashAfterNextAppend();
+        assertValue("k", 1);
+
+        assertThat(getBody(pay())).isEqualTo("paid");
+        assertValue("k", 11);
+    }
+
+    @Test
+    void keyIsScopedByPrincipalAndTargetAndRequiresTheSameBody() {
+        submit("k", "increment", "alice", NO_INPUT, "key");
+
+        assertThat(getOutcome(submit("k", "increment", "alice", new byte[1], "key")))
+                .isEqualTo(Outcome.INVALID_REQUEST);
+        assertThat(getOutcome(submit("k", "increment", "alice", NO_INPUT, ""))).isEqualTo(Outcome.INVALID_REQUEST);
+        assertThat(getBody(submit("k", "increment", "alice", NO_INPUT, "x".repeat(1_025))))
+                .contains("max_key_bytes");
+        assertValue("k", 1);
+        submit("k", "increment", "bob", NO_INPUT, "key");
+        submit("k", "increment", "alice", NO_INPUT, "other");
+        submit("l", "increment", "alice", NO_INPUT, "key");
+        pay();
+        assertValue("k", 4);
+        assertValue("l", 1);
+    }
+
+    @Test
+    void outageOfCalleeSuspendsTheCommandUntilItIsRepeated() {
+        service.define("pay", createAdd(1, createCall("remote", "r", "increment")), createAdd(10, DONE));
+        PendingResponse first = pay();
+        advance(11_000);
+        assertThat(getOutcome(first)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        takeMessages(CallMessage.class);
+
+        PendingResponse second = pay();
+        advance(100);
+        receiveFromRemote(new CallMessage.MissingCalls(
+                takeMessage(CallMessage.PollCalls.class).callIds()));
+        reply(takeMessage(CallMessage.ResumableInvoke.class).invoke(), Outcome.OK, 0, true);
+
+        assertThat(getOutcome(second)).isEqualTo(Outcome.OK);
+        assertValue("k", 11);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNAVAILABLE, OK", "HANDLER_FAILED, HANDLER_FAILED"})
+    void onlyUnavailabilityIsNotFinal(Outcome failure, Outcome expected) {
+        service.define("pay", _ -> new StepResult.Fail(failure, "no"));
+        assertThat(getOutcome(pay())).isEqualTo(failure);
+        service.define("pay", _ -> DONE);
+
+        assertThat(getOutcome(pay())).isEqualTo(expected);
+    }
+
+    @Test
+    void commandThatDivergesIsListedOnce() {
+        pay();
+        crashAfterNextAppend();
+        service.define("pay", createAdd(2, SLEEP), createAdd(10, DONE));
+
+        assertThat(List.of(pay(), pay())).allSatisfy(response -> {
+            assertThat(getOutcome(response)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+            assertThat(getBody(response)).contains("diverged");
+        });
+        crashAfterNextAppend();
+        assertThat(shard.getMetrics().interruptedChildren()).isOne();
+        assertValue("k", 1);
+    }
+
+    @Test
+    void finishedCommandThatWasUndoneDoesNotRunAgain() {
+        pay();
+        advance(200);
+        undoLastCommand();
+
+        assertThat(getOutcome(pay())).isEqualTo(Outcome.REQUEST_UNDONE);
+        assertThat(getSteps()).hasSize(2);
+    }
+
+    @Test
+    void commandIsNotResumedIfClosureThatMayHaveItHasExpired() {
+        pay();
+        crashAfterNextAppend();
+        fenceAndCommit();
+        group.expiredEpoch = 1;
+
+        assertThat(getOutcome(pay())).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        assertThat(getSteps()).hasSize(1);
+    }
+
+    /** Each letter is the payload of an emit in a step of its own. That of "c" is delayed, and so cancelled. */
+    @ParameterizedTest
+    @CsvSource({"a, ab, b", "aa, aaa, a", "ac, ac, c", "ca, xa, x", "a, xb, b", "a, xa, ''", "ab, ba, ''"})
+    void commandThatCutoverHasAbortedRunsAnewWithoutItsAttemptedEffects(String first, String second, String expected) {
+        defineEmits(first);
+        PendingResponse aborted = pay();
+        advance(50);
+        service.executions.forEach(attempt -> attempt.onCompletion().accept(true));
+        undoLastCommand();
+        advance(100);
+        assertThat(getOutcome(aborted)).isEqualTo(Outcome.REQUEST_UNDONE);
+
+        defineEmits(second);
+        PendingResponse repeated = pay();
+        advance(2_000);
+
+        assertThat(getOutcome(repeated)).isEqualTo(Outcome.OK);
+        assertThat(streamEmits(getResponse(repeated).requestId())
+                        .map(emit -> new String(emit.payload(), StandardCharsets.UTF_8))
+                        .collect(Collectors.joining()))
+                .isEqualTo(expected);
+        assertThat(getResponse(pay()).requestId())
+                .isEqualTo(getResponse(repeated).requestId());
+    }
+
+    @Test
+    void keyExpiresAfter24HoursAndItsStateIsDeleted() {
+        defineEmits("a");
+        pay();
+        submit("k", "increment", "alice", NO_INPUT, "key");
+        restartAfter(23 * HOUR_MILLIS);
+        submit("k", "increment", "alice", NO_INPUT, "key");
+        assertValue("k", 1);
+
+        restartAfter(HOUR_MILLIS);
+        submit("k", "increment", "alice", NO_INPUT, "key");
+        restartAfter(HOUR_MILLIS);
+        submit("k", "increment", "alice", NO_INPUT, "key");
+        assertValue("k", 2);
+
+        restartAfter(24 * HOUR_MILLIS);
+        assertThat(countJournalEntries()).isZero();
+    }
+
+    private void restartAfter(long millis) {
+        process.skipMillis(millis);
+        crashAfterNextAppend();
+        advance(1_000);
+    }
+
+    private void defineEmits(String payloads) {
+        List<FakeService.StepBody> steps = new ArrayList<>();
+        for (byte payload : payloads.getBytes(StandardCharsets.UTF_8)) {
+            steps.add(step -> {
+                step.emit("email", new byte[] {payload}, payload == 'c' ? HOUR_MILLIS : 0);
+                return new StepResult.Sleep(1);
+            });
+        }
+        steps.add(_ -> SLEEP);
+        steps.add(_ -> DONE);
+        service.define("pay", steps.toArray(FakeService.StepBody[]::new));
+    }
+
+    private Stream<Op.Emit> streamEmits(long requestId) {
+        return getSteps().stream()
+                .filter(step -> step.request().id() == requestId)
+                .flatMap(step -> step.ops().stream())
+                .filter(Op.Emit.class::isInstance)
+                .map(Op.Emit.class::cast);
+    }
+
+    private void undoLastCommand() {
+        long requestId = getSteps().getLast().request().id();
+        group.undoneIds.add(requestId);
+        group.stage(streamEmits(requestId)
+                .map(emit -> new FeedItem.MemberEffect(emit.effectId(), requestId, emit.type(), emit.payload()))
+                .toArray(FeedItem[]::new));
+        fenceAndCommit();
+    }
+
+    private PendingResponse pay() {
+        return submit("k", "pay", "alice", NO_INPUT, "key");
+    }
+
+    private PendingResponse submit(String key, String handler, String principal, byte[] input, String idempotencyKey) {
+        PendingResponse response = new PendingResponse();
+        shard.submit(
+                new IngressRequest(key, handler, principal, TraceId.NONE, input, idempotencyKey), response::complete);
+        settle();
+        return response;
+    }
+}

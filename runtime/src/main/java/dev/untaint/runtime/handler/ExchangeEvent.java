@@ -1,0 +1,61 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.step.CallTarget;
+import dev.untaint.runtime.json.JsonCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a handler learns during an {@link HttpExchange}. It is recorded, so the handler can run again without it. */
+public sealed interface ExchangeEvent {
+    /** The server asks for a call. */
+    @Tag(0)
+    record Joined(CallTarget target) implements ExchangeEvent {}
+
+    /** The HTTP call has a result of the class {@code className}. */
+    @Tag(1)
+    record Returned(String className, byte[] json) implements ExchangeEvent {
+        /** Returns {@link Unrecorded} unless {@code result} is plain data whose JSON reads back as an equal value. */
+        static ExchangeEvent create(@Nullable Object result) {
+            Class<?> type = result == null || result instanceof List || result instanceof Map
+                    ? Object.class
+                    : result.getClass();
+            try {
+                byte[] json = isData(type) ? JsonCodec.encode(result) : null;
+                return json != null && Objects.deepEquals(result, JsonCodec.decode(json, type))
+                        ? new Returned(type.getName(), json)
+                        : new Unrecorded(type.getName());
+            } catch (RuntimeException error) {
+                return new Unrecorded(type.getName());
+            }
+        }
+
+        /** Throws {@link ClassNotFoundException} unless this version of the service has the class as plain data. */
+        @Nullable Object decode(ClassLoader loader) throws ClassNotFoundException {
+            Class<?> type = Class.forName(className, false, loader);
+            if (!isData(type)) {
+                throw new ClassNotFoundException(className);
+            }
+            return JsonCodec.decode(json, type);
+        }
+
+        private static boolean isData(Class<?> type) {
+            return type.isRecord()
+                    || type.isEnum()
+                    || Number.class.isAssignableFrom(type)
+                    || List.of(Object.class, String.class, Boolean.class, byte[].class)
+                            .contains(type);
+        }
+    }
+
+    /** The handler gets an {@link dev.untaint.api.UntaintException}. */
+    @Tag(2)
+    record Failed(Outcome outcome, String message) implements ExchangeEvent {}
+
+    /** The handler gets a result or an exception of the class {@code className}, which cannot be recorded. */
+    @Tag(3)
+    record Unrecorded(String className) implements ExchangeEvent {}
+}

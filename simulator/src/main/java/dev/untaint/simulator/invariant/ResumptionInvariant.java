@@ -1,0 +1,109 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * No step of any request has two records, and no request is listed as interrupted. Every step of a child request that
+ * is not undone, and of an acknowledged command with an idempotency key, has one, up to where its program ends.
+ */
+final class ResumptionInvariant implements Invariant {
+    private record StepId(long requestId, String callPath, int stepIndex) {}
+
+    @Override
+    public String getPromise() {
+        return "resumption";
+    }
+
+    @Override
+    public void check(RunRecord run, Consumer<String> report) {
+        Map<StepId, StreamRecord.Step> steps = new HashMap<>();
+        run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
+            if (!step.callPath().equals(Rerun.SENDER_PATH)
+                    && steps.put(
+                                    new StepId(
+                                            step.request().id(),
+                                            step.callPath(),
+                                            step.details().stepIndex()),
+                                    step)
+                            != null) {
+                report.accept("a step ran twice: " + durable);
+            }
+        });
+        run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
+        run.forEachOp(Op.Send.class, (step, send) -> {
+            RequestInfo child = step.request().createChild(send.childId());
+            if (!run.model().isMember(child.id())
+                    && run.model().getClosures().stream()
+                            .noneMatch(closure -> closure.selector().matches(child))) {
+                new ProgramCheck(steps, child.id(), report)
+                        .checkCall("", run.calls().decode(send.input()).program());
+            }
+        });
+        // A client's command does not wait for a deployment, nor without a limit for a query handler.
+        Set<Long> exemptIds = steps.values().stream()
+                .filter(step -> step.details().suspensions().stream()
+                        .flatMap(suspension -> suspension.replies().stream())
+                        .anyMatch(reply -> reply.outcome() == Outcome.UNAVAILABLE
+                                || new String(reply.body(), StandardCharsets.UTF_8).contains("has no handler")))
+                .map(step -> step.request().id())
+                .collect(Collectors.toSet());
+        for (ClientRequest request : run.acknowledgedRequests()) {
+            if (request.getIdempotencyKey() != null
+                    && !exemptIds.contains(request.getResponse().requestId())) {
+                new ProgramCheck(steps, request.getResponse().requestId(), report).checkCall("", request.getProgram());
+            }
+        }
+    }
+
+    private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
+        /** Returns whether the call has succeeded. */
+        boolean checkCall(String path, Program program) {
+            int stepIndex = 0;
+            int calleeCount = 0;
+            for (Instruction instruction : program.instructions()) {
+                switch (instruction) {
+                    case Instruction.Compute _ -> {}
+                    case Instruction.Sleep _ -> stepIndex++;
+                    case Instruction.Fail _ -> {
+                        return false;
+                    }
+                    case Instruction.Call(List<Program> callees, boolean ignoresFailures) -> {
+                        boolean succeeded = true;
+                        for (Program callee : callees) {
+                            succeeded &= checkCall((path.isEmpty() ? "" : path + ".") + calleeCount++, callee);
+                        }
+                        if (!succeeded && !ignoresFailures) {
+                            return false;
+                        }
+                        stepIndex++;
+                    }
+                    case Instruction.FieldAccess _, Instruction.Send _, Instruction.Emit _ -> {
+                        StepId id = new StepId(requestId, path, stepIndex);
+                        StreamRecord.Step step = steps.get(id);
+                        if (step == null) {
+                            report.accept(id + " never ran");
+                        }
+                        if (step == null || step.details().callOutcome() != null) {
+                            return step != null && step.details().callOutcome() == Outcome.OK;
+                        }
+                    }
+                }
+            }
+            return true;
+        }
+    }
+}
