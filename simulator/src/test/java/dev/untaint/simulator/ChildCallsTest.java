@@ -83,6 +83,7 @@ class ChildCallsTest {
                 Stream.of(A, B).filter(key -> services.contains(key.service())).toList();
         stopped.forEach(this::stopGracefully);
         stopped.forEach(this::restartWhenEnded);
+        scenario.runFor(50_000); // The stops do not wait for the two sleeps.
         assertTransferCount(1);
     }
 

@@ -27,6 +27,7 @@ import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -139,7 +140,7 @@ class ResubmissionTest {
     }
 
     @Test
-    void retriesAPartlyRunRequestOnceItsStepsAreUndone() {
+    void resumesARequestThatACrashInterrupts() {
         Instruction addToB = call(Program.createCommand(B, add(1), EMIT));
         scenario.runCommand(USER, A, GET, addToB, new Instruction.Sleep(1_000), addToB);
         startRepairAndResubmission();
@@ -149,8 +150,25 @@ class ResubmissionTest {
         scenario.waitUntil(
                 "the resubmission is done",
                 () -> !scenario.getSimulation().getResponder().hasWork());
+        assertThat(getResult(0).completed()).isOne();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(2);
+    }
+
+    @Test
+    void retriesAPartlyRunRequestOnceItsStepsAreUndone() {
+        Instruction addToB = call(Program.createCommand(B, add(1), EMIT));
+        scenario.runCommand(USER, A, GET, addToB, new Instruction.Sleep(1_000), addToB);
+        startRepairAndResubmission();
+        scenario.runFor(500);
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
-        retryLastRequest(Outcome.OUTCOME_UNKNOWN);
+        long conflictingId = scenario.runCommand(USER, B, set(7)).getResponse().requestId();
+        scenario.waitUntil(
+                "the resubmission is done",
+                () -> !scenario.getSimulation().getResponder().hasWork());
+        retryLastRequest(Outcome.HANDLER_FAILED, conflictingId);
 
         scenario.assertPromisesHold();
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
@@ -252,7 +270,7 @@ class ResubmissionTest {
     }
 
     /** Undoes the steps of the last resubmitted request, and resubmits that repair. */
-    private void retryLastRequest(Outcome expectedOutcome) {
+    private void retryLastRequest(Outcome expectedOutcome, long... conflictingIds) {
         ResubmissionResult.Ran failed = scenario.listDurableRecords(A, StreamRecord.Resubmitted.class).stream()
                 .map(StreamRecord.Resubmitted::result)
                 .filter(ResubmissionResult.Ran.class::isInstance)
@@ -263,7 +281,15 @@ class ResubmissionTest {
 
         Administrator administrator = scenario.getSimulation().getAdministrator();
         administrator.createRepair(
-                now -> new Selector(null, 0, now, new long[] {failed.requestId()}, null), true, _ -> {});
+                now -> new Selector(
+                        null,
+                        0,
+                        now,
+                        LongStream.concat(LongStream.of(failed.requestId()), LongStream.of(conflictingIds))
+                                .toArray(),
+                        null),
+                true,
+                _ -> {});
         scenario.waitUntil(
                 "its steps are undone",
                 () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);

@@ -104,13 +104,18 @@ final class CopyTarget {
                 && copy.cursor().phase() == CopyCursor.Phase.RETAINED
                 && layout.getTransfer().change() instanceof LayoutChange.SplitShard split
                 && split.shardId() == shardId;
+        // A log that has lost entries may use a stream id again.
+        long copyId = copy == null
+                ? 0
+                : copy.streamId() + term.state.getLineage().getAcceptance().timeMillis();
         if (message instanceof StreamMessage.OpenStream && layout.getTopology().findShard(shardId) == null) {
-            // A log that has lost entries may use a stream id again.
-            long copyId = copy == null
-                    ? 0
-                    : copy.streamId() + term.state.getLineage().getAcceptance().timeMillis();
             term.node.send(shardId, new StreamMessage.StreamPending(term.number, canPrefetch, copyId));
-        } else if (message instanceof StreamMessage.Fetch fetch && copy != null && canPrefetch && !fetching) {
+        } else if (message instanceof StreamMessage.Fetch fetch
+                && copy != null
+                && canPrefetch
+                && !fetching
+                && fetch.copyId() == copyId) {
+            // Only a store that is filled from this copy may count as current.
             fetchCopy(shardId, copy, fetch);
         }
     }

@@ -149,7 +149,12 @@ public sealed interface StreamMessage extends ShardMessage {
      * after {@code afterPosition} have expired.
      */
     @Tag(6)
-    record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor) implements FromShard {}
+    record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor, long copyId) implements FromShard {
+        /** Creates a fetch of the stream itself, and not of the copy that a {@link StreamPending} has named. */
+        public Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor) {
+            this(fetchId, afterPosition, baseCursor, 0);
+        }
+    }
 
     /** {@code writerEpoch} is the stream's after the page was read, or 0 for the page of a copy. */
     @Tag(7)

@@ -82,10 +82,10 @@ final class Session extends SessionScope {
     }
 
     /** The shard is not in the layout yet. Calls that arrive early wait for it, as during a short outage. */
-    void standBy(boolean canPrefetch) {
+    void standBy(StreamMessage.StreamPending pending) {
         lastServingMillis = context.getMonotonicMillis();
-        if (canPrefetch) {
-            recovery.prefetch();
+        if (pending.canPrefetch()) {
+            recovery.prefetch(pending.copyId());
         }
     }
 

@@ -390,7 +390,7 @@ public final class Shard {
                 if (pending.canPrefetch() && !receipts.prepareForPrefetch(pending.copyId())) {
                     restartSession("fetches a new copy of its stream");
                 }
-                session.standBy(pending.canPrefetch());
+                session.standBy(pending);
             }
             case StreamMessage.StreamTaken taken
             when phase == Phase.OPENING && taken.processId() == processId && taken.openSequence() == openSequence -> {

@@ -32,6 +32,7 @@ public final class Recovery {
     /** The transfer from whose first record the store has been built. */
     private long baseTransferId;
 
+    private long copyId;
     private long pageCount;
     private boolean following;
     /** While following: the store has reached the end position. */
@@ -46,7 +47,8 @@ public final class Recovery {
     }
 
     /** Follows the copy that will become the stream, so that little is left to fetch at {@link #start}. */
-    public void prefetch() {
+    public void prefetch(long pendingCopyId) {
+        copyId = pendingCopyId;
         if (endPosition != UNKNOWN_END_POSITION) {
             start(UNKNOWN_END_POSITION);
         }
@@ -201,7 +203,7 @@ public final class Recovery {
     }
 
     private void requestPage(byte @Nullable [] baseCursor) {
-        fetch = new StreamMessage.Fetch(context.createMessageId(), position, baseCursor);
+        fetch = new StreamMessage.Fetch(context.createMessageId(), position, baseCursor, copyId);
         resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
         context.group.send(fetch);
     }
