@@ -15,6 +15,7 @@ import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,8 @@ class GeneratedIncidentTest {
         var logHost = new LocalLogHost(cluster, _ -> Optional.of(ProcessHandle.current()), _ -> {});
 
         try (var nodes = InProcessCluster.start(files, new Tamberlo());
-                var agent = new LogHostServer(new InetSocketAddress("127.0.0.1", 0), cluster, logHost);
+                var agent = new LogHostServer(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), cluster, logHost);
                 var logHosts = new RemoteLogHosts(cluster, agent.getAddress().getPort())) {
             BenchmarkResult result = Benchmark.runOn(profile, nodes.getClusterFile(), List.of(), logHosts, _ -> {});
 
