@@ -1,14 +1,26 @@
 package dev.untaint.history;
 
+import dev.untaint.core.record.StepColumn;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The timelines and the write column of a run, each as partitions in key order. Thread-safe. */
+/** The timelines and the step columns of a run, each as partitions in key order. Thread-safe. */
 final class Columns {
     /** A part of the run's header. */
-    record Header(List<TimelinePartition> timelines, List<WritePartition> writes) {}
+    record Header(List<TimelinePartition> timelines, List<List<WritePartition>> steps) {}
+
+    /** One {@link StepColumn}. {@code lastIds} has the last request id of each partition. */
+    record Steps(MappedFile file, WritePartition[] partitions, long[] lastIds) {
+        Steps(MappedFile file, List<WritePartition> partitions) {
+            this(
+                    file,
+                    partitions.toArray(WritePartition[]::new),
+                    partitions.stream().mapToLong(WritePartition::lastId).toArray());
+        }
+    }
 
     /** Supplies the content of a new run. */
     interface Input {
@@ -16,31 +28,35 @@ final class Columns {
         void writeEvents(TimelineWriter writer) throws IOException;
 
         /** Adds the rows in the order of (request id, offset). */
-        void writeRows(WriteColumnWriter writer) throws IOException;
+        void writeRows(StepColumn column, WriteColumnWriter writer) throws IOException;
     }
 
     final MappedFile file;
     final TimelinePartition[] timelines;
-    final WritePartition[] writes;
 
     private final long[] lastTerms;
-    private final long[] lastIds;
+    private final List<Steps> steps;
 
     Columns(MappedFile file, Header header) {
         this.file = file;
         timelines = header.timelines.toArray(TimelinePartition[]::new);
-        writes = header.writes.toArray(WritePartition[]::new);
+        steps = header.steps.stream()
+                .map(partitions -> new Steps(file, partitions))
+                .toList();
         lastTerms = Stream.of(timelines).mapToLong(TimelinePartition::lastTerm).toArray();
-        lastIds = Stream.of(writes).mapToLong(WritePartition::lastId).toArray();
     }
 
     static Header write(FileOutput.Section output, Input input) throws IOException {
         TimelineWriter timelines = new TimelineWriter(output);
         input.writeEvents(timelines);
         List<TimelinePartition> timelinePartitions = timelines.finish();
-        WriteColumnWriter writes = new WriteColumnWriter(output);
-        input.writeRows(writes);
-        return new Header(timelinePartitions, writes.finish());
+        List<List<WritePartition>> stepPartitions = new ArrayList<>();
+        for (StepColumn column : StepColumn.values()) {
+            WriteColumnWriter rows = new WriteColumnWriter(output);
+            input.writeRows(column, rows);
+            stepPartitions.add(rows.finish());
+        }
+        return new Header(timelinePartitions, stepPartitions);
     }
 
     /** Returns the index of the first of the {@code sorted} values that is at least {@code value}, or their count. */
@@ -63,8 +79,7 @@ final class Columns {
         return index < timelines.length && timelines[index].firstTerm() <= term ? timelines[index] : null;
     }
 
-    /** Returns the index of the first write partition that ends with {@code requestId} or a later one. */
-    int findWritePartition(long requestId) {
-        return findLowerBound(lastIds, requestId);
+    Steps getSteps(StepColumn column) {
+        return steps.get(column.ordinal());
     }
 }

@@ -8,9 +8,11 @@ import dev.untaint.core.record.FieldEvent;
 import dev.untaint.core.record.FieldSplitter;
 import dev.untaint.core.record.RecordTemplate;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.WriteProjection;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** Derives the events and the rows of consecutive frames, and sorts them. Not thread-safe. */
@@ -28,17 +30,34 @@ final class FrameColumns implements Columns.Input {
     private static final int COMPENSATED = 1;
     private static final int RECORD_WRITES = 2;
 
+    private static final List<StepColumn> COLUMNS = List.of(StepColumn.values());
+
+    /** Terms or request ids, and for each the index in {@link #records}, packed with that in {@link #payloads}. */
+    private record Entries(LongArrayList keys, LongArrayList indexes) {
+        Entries() {
+            this(new LongArrayList(), new LongArrayList());
+        }
+
+        void add(long key, int recordIndex, int payloadIndex) {
+            keys.add(key);
+            indexes.add(pack(recordIndex, payloadIndex));
+        }
+
+        /** Returns the number of entries. */
+        int sortByKey() {
+            RadixSort.sortByKey(keys.elements(), indexes.elements(), 0, keys.size());
+            return keys.size();
+        }
+    }
+
     private final byte[] frames;
     private final LongArrayList records = new LongArrayList();
     /** What an event or a row has besides the columns of its record. */
     private final ByteWriter payloads;
 
-    private final LongArrayList terms = new LongArrayList();
-    private final LongArrayList requestIds = new LongArrayList();
-    /** For each term, and each request id: the index in {@link #records}, and below it that in {@link #payloads}. */
-    private final LongArrayList events = new LongArrayList();
-
-    private final LongArrayList rows = new LongArrayList();
+    private final Entries events = new Entries();
+    /** By {@link StepColumn}. */
+    private final List<Entries> rows = COLUMNS.stream().map(_ -> new Entries()).toList();
 
     private final FieldSplitter splitter = new FieldSplitter();
     private final FieldEvent event = new FieldEvent();
@@ -64,12 +83,12 @@ final class FrameColumns implements Columns.Input {
 
     @Override
     public void writeEvents(TimelineWriter writer) throws IOException {
-        RadixSort.sortByKey(terms.elements(), events.elements(), 0, terms.size());
+        int count = events.sortByKey();
         ByteReader payload = new ByteReader(payloads.getArray());
         long[] columns = records.elements();
-        for (int index = 0; index < terms.size(); index++) {
-            int base = getHigh(events.getLong(index));
-            payload.seek((int) events.getLong(index));
+        for (int index = 0; index < count; index++) {
+            int base = getHigh(events.indexes.getLong(index));
+            payload.seek((int) events.indexes.getLong(index));
             event.offset = columns[base + OFFSET];
             event.requestId = columns[base + REQUEST_ID];
             event.position = columns[base + POSITION];
@@ -82,22 +101,23 @@ final class FrameColumns implements Columns.Input {
             event.opCount = payload.readByte();
             event.field.read(payload);
             event.ops.read(payload);
-            writer.addEvent(terms.getLong(index), event);
+            writer.addEvent(events.keys.getLong(index), event);
         }
     }
 
     @Override
-    public void writeRows(WriteColumnWriter writer) throws IOException {
-        RadixSort.sortByKey(requestIds.elements(), rows.elements(), 0, requestIds.size());
+    public void writeRows(StepColumn column, WriteColumnWriter writer) throws IOException {
+        Entries entries = rows.get(column.ordinal());
+        int count = entries.sortByKey();
         ByteReader payload = new ByteReader(payloads.getArray());
         long[] columns = records.elements();
         WriteRow row = new WriteRow();
-        for (int index = 0; index < requestIds.size(); index++) {
-            int base = getHigh(rows.getLong(index));
-            payload.seek((int) rows.getLong(index));
+        for (int index = 0; index < count; index++) {
+            int base = getHigh(entries.indexes.getLong(index));
+            payload.seek((int) entries.indexes.getLong(index));
             row.offset = columns[base + OFFSET];
             row.requestId = columns[base + REQUEST_ID];
-            row.position = columns[base + POSITION];
+            row.minPosition = columns[base + POSITION];
             row.streamId = getHigh(columns[base + STREAM_AND_EPOCH]);
             row.template.read(payload);
             row.values.read(payload);
@@ -108,10 +128,6 @@ final class FrameColumns implements Columns.Input {
     private void addRecord(RecordView record, long keyTerm) {
         int base = records.size();
         splitter.reset(record, field -> Terms.ofField(keyTerm, field), Terms.ofKeyScans(keyTerm), event);
-        boolean hasRow = WriteProjection.hasRow(record);
-        if (!hasRow && !splitter.hasNext()) {
-            return;
-        }
         records.add(event.offset);
         records.add(event.requestId);
         records.add(event.position);
@@ -119,17 +135,18 @@ final class FrameColumns implements Columns.Input {
         records.add(pack(event.key.getOffset(), event.key.getLength()));
         records.add((event.compensated ? COMPENSATED : 0) | (RecordIndexer.isWrite(record) ? RECORD_WRITES : 0));
         while (splitter.hasNext()) {
-            terms.add(splitter.readNext(event));
-            events.add(pack(base, payloads.size()));
+            events.add(splitter.readNext(event), base, payloads.size());
             payloads.writeBoolean(event.writesField);
             payloads.writeByte(event.opCount);
             event.field.writeTo(payloads);
             event.ops.writeTo(payloads);
         }
-        if (hasRow) {
-            WriteProjection.projectStep(record, projection);
-            requestIds.add(event.requestId);
-            rows.add(pack(base, payloads.size()));
+        for (StepColumn column : COLUMNS) {
+            if (!column.contains(record)) {
+                continue;
+            }
+            WriteProjection.projectStep(record, column, projection);
+            rows.get(column.ordinal()).add(event.requestId, base, payloads.size());
             boolean fits =
                     projection.getTemplate().size() + projection.getValues().size() <= MAX_ROW_BYTES;
             addPayload(projection.getTemplate(), fits);

@@ -21,10 +21,13 @@ final class Lookup {
     long fromOffset;
 
     long toOffset;
+    /** Where the first result may start, if it is a summary. */
+    long minSummaryOffset;
 
     private @Nullable TimelineReader timelineReader;
     private LongArrayList offsets = postingBuffer;
     private @Nullable SummaryConsumer consumer;
+    private boolean hasResult;
     private boolean writesOnly;
     private long maxSize;
 
@@ -40,6 +43,7 @@ final class Lookup {
         consumer = summaryConsumer;
         maxSize = (long) result.size() + maxCount;
         writesOnly = skipsReads;
+        hasResult = false;
         largeEventOffsets.clear();
     }
 
@@ -51,10 +55,16 @@ final class Lookup {
         return consumer != null;
     }
 
+    /** Returns whether a summary may start at {@code firstOffset}. */
+    boolean allowsSummaryFrom(long firstOffset) {
+        return firstOffset >= (hasResult ? fromOffset : minSummaryOffset);
+    }
+
     /** Returns whether the summary is accepted in place of its events. */
     boolean addSummary(ByteSlice summarizedKey, ByteSlice field, CounterSummary summary) {
         boolean accepted = consumer != null && consumer.acceptSummary(summarizedKey, field, summary);
         fromOffset = accepted ? summary.getLastOffset() + 1 : fromOffset;
+        hasResult |= accepted;
         return accepted;
     }
 
@@ -75,6 +85,7 @@ final class Lookup {
         if (offset >= fromOffset && (!writesOnly || (posting & 1) != 0)) {
             offsets.add(offset);
             fromOffset = offset + 1;
+            hasResult = true;
         }
         return !isFull();
     }

@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import dev.untaint.core.record.StepColumn;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +20,10 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
     }
 
     @Override
-    public void writeRows(WriteColumnWriter writer) throws IOException {
-        merge(inputs.stream().map(columns -> new RowScan(columns, writer)).toArray(Scan[]::new));
+    public void writeRows(StepColumn column, WriteColumnWriter writer) throws IOException {
+        merge(inputs.stream()
+                .map(columns -> new RowScan(columns.getSteps(column), writer))
+                .toArray(Scan[]::new));
     }
 
     private static void merge(Scan[] scans) throws IOException {
@@ -99,14 +102,14 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
     }
 
     private static final class RowScan implements Scan {
-        private final Columns columns;
+        private final Columns.Steps column;
         private final WriteColumnWriter writer;
         private @Nullable RowCursor rows;
         private int nextPartition;
         private int nextBlock;
 
-        RowScan(Columns columns, WriteColumnWriter writer) {
-            this.columns = columns;
+        RowScan(Columns.Steps column, WriteColumnWriter writer) {
+            this.column = column;
             this.writer = writer;
         }
 
@@ -114,11 +117,11 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
         public boolean next() {
             while (rows == null || !rows.next()) {
                 if (rows == null || nextBlock == rows.partition.blockCount()) {
-                    if (nextPartition == columns.writes.length) {
+                    if (nextPartition == column.partitions().length) {
                         return false;
                     }
-                    rows = new RowCursor(columns.file, columns.writes[nextPartition++]);
-                    columns.file.prefetch(rows.partition.position(), rows.partition.getEndPosition());
+                    rows = new RowCursor(column.file(), column.partitions()[nextPartition++]);
+                    column.file().prefetch(rows.partition.position(), rows.partition.getEndPosition());
                     nextBlock = 0;
                 }
                 rows.loadBlock(nextBlock++);

@@ -83,6 +83,6 @@ final class NodeCursor {
 
     CounterSummary readSummary() {
         buffer.reader.seek(buffer.reader.getPosition() - summaryLength);
-        return CounterSummary.readFrom(buffer.reader, lastOffset);
+        return CounterSummary.readFrom(buffer.reader, firstOffset, lastOffset);
     }
 }

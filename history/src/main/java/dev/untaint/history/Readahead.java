@@ -15,13 +15,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * <ul>
  *   <li>A reader requests the pages that it will need, which starts their reads and does not wait for them.
  *   <li>Once several pages of a <b>region</b> of 128 KiB are needed, the whole region is requested.
- *   <li>When readers enter consecutive whole regions, a growing window after them is requested.
+ *   <li>If page faults caused that, the reader may be sequential: when it enters consecutive regions, a growing window
+ *       after them is requested.
  * </ul>
  *
  * <p>One table of a fixed size remembers the recent requests for all files. Races and collisions in it cost only time.
  *
  * <pre>
- * entry: | hash of the region and the period (27) | consecutive regions entered (5) | requested pages (32) |
+ * entry: | hash of the region and the period (26) | sequential | consecutive regions entered (5) | requested pages (32) |
  * </pre>
  */
 final class Readahead {
@@ -39,12 +40,16 @@ final class Readahead {
 
     private static final int PAGE_SHIFT = 12;
     private static final int REGION_SHIFT = 17;
-    private static final int DENSE_PAGE_COUNT = 6;
+    /** A read costs as much time as several further pages. A fault also makes its thread wait, so fewer suffice. */
+    private static final int DENSE_REQUEST_COUNT = 12;
+
+    private static final int DENSE_FAULT_COUNT = 5;
     private static final int MAX_WINDOW_REGIONS = 30;
 
     private static final long ALL_PAGES = 0xFFFF_FFFFL;
     private static final int ENTERED_MASK = 31;
-    private static final long TAG_MASK = -1L << 37;
+    private static final long SEQUENTIAL = 1L << 37;
+    private static final long TAG_MASK = -1L << 38;
     /** The kernel may evict a page, so a request counts for at most 2^33 ns, which is about 9 s. */
     private static final int PERIOD_SHIFT = 33;
 
@@ -78,7 +83,13 @@ final class Readahead {
         long lastPosition = Math.min(limit, byteCount) - 1;
         for (long first = position; first <= lastPosition; ) {
             long last = Math.min(lastPosition, first | ((1 << REGION_SHIFT) - 1));
-            requestPages(first >>> REGION_SHIFT, 2 * getPageBit(last) - getPageBit(first), 0);
+            long pages = 2 * getPageBit(last) - getPageBit(first);
+            long oldPages = getEntry(first >>> REGION_SHIFT) & ALL_PAGES;
+            if ((pages & ~oldPages) != 0) {
+                // A long range counts as one request.
+                boolean isDense = Long.bitCount(oldPages & ~((oldPages << 1) & (oldPages << 2))) >= DENSE_REQUEST_COUNT;
+                requestPages(first >>> REGION_SHIFT, isDense ? ALL_PAGES : pages);
+            }
             first = last + 1;
         }
     }
@@ -87,29 +98,32 @@ final class Readahead {
     void recordAccess(long position) {
         long region = position >>> REGION_SHIFT;
         long entry = getEntry(region);
-        if ((entry & getPageBit(position)) == 0) {
-            requestPages(region, getPageBit(position), getPageBit(position));
-        } else if ((entry & ~TAG_MASK) == ALL_PAGES) {
+        long page = getPageBit(position);
+        if ((entry & ~TAG_MASK) == (SEQUENTIAL | ALL_PAGES)) {
             enterRegion(region, entry);
+        } else if ((entry & page) == 0 && Long.bitCount(entry & ALL_PAGES) >= DENSE_FAULT_COUNT) {
+            requestPages(region, SEQUENTIAL | ALL_PAGES);
+        } else if ((entry & page) == 0) {
+            // The caller's page fault reads the page.
+            setEntry(region, entry | page);
         }
     }
 
     private void enterRegion(long region, long entry) {
         long windowRegions = Math.min(MAX_WINDOW_REGIONS, (getEntry(region - 1) >>> Integer.SIZE) & ENTERED_MASK);
         setEntry(region, entry | ((windowRegions + 1) << Integer.SIZE));
-        requestRange((region + 1) << REGION_SHIFT, (region + 1 + windowRegions) << REGION_SHIFT);
+        long lastRegion = Math.min(region + windowRegions, (byteCount - 1) >>> REGION_SHIFT);
+        for (long next = region + 1; next <= lastRegion; next++) {
+            requestPages(next, SEQUENTIAL | ALL_PAGES);
+        }
     }
 
-    /** The caller's page fault reads {@code faultingPage}, so that page alone needs no system call. */
-    private void requestPages(long region, long pages, long faultingPage) {
+    /** {@code bits} are pages, and may include {@link #SEQUENTIAL}. */
+    private void requestPages(long region, long bits) {
         long entry = getEntry(region);
-        boolean isDense = Long.bitCount((entry | pages) & ALL_PAGES) >= DENSE_PAGE_COUNT;
-        long newPages = (isDense && (entry & ALL_PAGES) != 0 ? ALL_PAGES : pages) & ~entry;
-        if ((pages & ~entry) == 0) {
-            return;
-        }
-        setEntry(region, entry | newPages);
-        if (newPages != faultingPage) {
+        long newPages = bits & ALL_PAGES & ~entry;
+        setEntry(region, entry | bits);
+        if (newPages != 0) {
             long start = region << REGION_SHIFT;
             advise(
                     start + ((long) Long.numberOfTrailingZeros(newPages) << PAGE_SHIFT),

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches the directory of a {@link WritePartition}, and decodes the rows of its blocks. Not thread-safe. */
 final class RowCursor {
-    private record Template(int streamId, long basePosition, byte[] bytes) {}
+    private record Template(int streamId, long minPosition, byte[] bytes) {}
 
     /** The current row. Until {@link #completeRow}, only its request id and its offset are valid. */
     final WriteRow row = new WriteRow();
@@ -17,7 +17,6 @@ final class RowCursor {
     private final ReadBuffer block = new ReadBuffer();
     private @Nullable Template[] templates = new Template[0];
     private int templateIndex;
-    private long positionDifference;
 
     RowCursor(MappedFile file, WritePartition partition) {
         this.file = file;
@@ -83,7 +82,6 @@ final class RowCursor {
         row.requestId = IdCodec.readId(reader, row.requestId);
         row.offset += reader.readSigned();
         templateIndex = (int) reader.readUnsigned();
-        positionDifference = reader.readSigned();
         row.values.read(reader);
         return true;
     }
@@ -101,7 +99,7 @@ final class RowCursor {
             templates[templateIndex] = template;
         }
         row.streamId = template.streamId;
-        row.position = template.basePosition + positionDifference;
+        row.minPosition = template.minPosition;
         row.template.wrap(template.bytes, 0, template.bytes.length);
         return row;
     }

@@ -8,6 +8,7 @@ import dev.untaint.core.history.SummaryConsumer;
 import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.FieldEvent;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -69,14 +70,15 @@ final class SegmentReader implements HistoryReader {
     }
 
     @Override
-    public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
-        return new SegmentWriteCursor(catalog, this, requestIds, fromOffset, toOffset);
+    public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
+        return new SegmentWriteCursor(catalog, this, column, requestIds, fromOffset, toOffset);
     }
 
     @Override
     public void summarizeField(
             long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
         lookup.setResult(offsets, maxCount, false, consumer);
+        lookup.minSummaryOffset = Math.max(consumer.acceptsEarlierEvents() ? 0 : fromOffset, catalog.getStartOffset());
         runLookup(IndexType.FIELD, term, Math.max(fromOffset, catalog.getStartOffset()), toOffset);
     }
 

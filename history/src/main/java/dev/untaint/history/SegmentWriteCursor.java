@@ -6,6 +6,7 @@ import dev.untaint.core.history.IndexedWriteCursor;
 import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.RecordTemplate;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriteCursor implements WriteCursor {
     private final Catalog catalog;
     private final SegmentReader reader;
+    private final StepColumn column;
     private final long[] requestIds;
     private final long toOffset;
 
@@ -34,11 +36,18 @@ final class SegmentWriteCursor implements WriteCursor {
     private long requestId;
     private long offset;
     private int shardId;
-    private long position;
+    private long minPosition;
 
-    SegmentWriteCursor(Catalog catalog, SegmentReader reader, long[] requestIds, long fromOffset, long toOffset) {
+    SegmentWriteCursor(
+            Catalog catalog,
+            SegmentReader reader,
+            StepColumn column,
+            long[] requestIds,
+            long fromOffset,
+            long toOffset) {
         this.catalog = catalog;
         this.reader = reader;
+        this.column = column;
         this.requestIds = requestIds;
         this.toOffset = Math.min(toOffset, catalog.getEndOffset());
         this.version = catalog.getVersion();
@@ -70,8 +79,8 @@ final class SegmentWriteCursor implements WriteCursor {
     }
 
     @Override
-    public long getPosition() {
-        return position;
+    public long getMinPosition() {
+        return minPosition;
     }
 
     /** Shortens the range to what is retained and lies in one source. */
@@ -87,9 +96,9 @@ final class SegmentWriteCursor implements WriteCursor {
         Columns columns = run == null ? null : run.getColumns();
         rangeEnd = run == null ? rangeEnd : Math.min(rangeEnd, run.getEndOffset());
         if (columns == null) {
-            indexedCursor = new IndexedWriteCursor(reader, requestIds, rangeStart, rangeEnd);
+            indexedCursor = new IndexedWriteCursor(reader, column, requestIds, rangeStart, rangeEnd);
         } else {
-            join = new WriteJoin(columns, requestIds);
+            join = new WriteJoin(columns.getSteps(column), requestIds);
         }
     }
 
@@ -98,7 +107,7 @@ final class SegmentWriteCursor implements WriteCursor {
         if (step != null) {
             offset = source.getOffset();
             shardId = source.getShardId();
-            position = source.getPosition();
+            minPosition = source.getMinPosition();
         }
         return step;
     }
@@ -110,7 +119,7 @@ final class SegmentWriteCursor implements WriteCursor {
                 requestId = row.requestId;
                 offset = row.offset;
                 shardId = row.streamId;
-                position = row.position;
+                minPosition = row.minPosition;
                 RecordView step = row.template.getLength() == 0 ? reader.read(offset) : expandRow(row);
                 if (step != null) {
                     return step;

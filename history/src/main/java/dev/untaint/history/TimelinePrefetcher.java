@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimelinePrefetcher {
     /** Most entries fit. */
-    private static final int ENTRY_BYTES = 1 << 10;
+    private static final int ENTRY_BYTES = 512;
     /** A fold may end early, so it gets only this much in advance. */
     private static final int MAX_FOLDED_BYTES = 32 << 10;
 
@@ -104,9 +104,9 @@ final class TimelinePrefetcher {
                 return false;
             }
         }
-        boolean isPartial = child.firstOffset < probe.fromOffset;
-        boolean descends = child.height > 0 && (isPartial || !summarizes);
-        if (isPartial || !summarizes) {
+        boolean isEntered = !summarizes || !child.hasSummary();
+        boolean descends = child.height > 0 && isEntered;
+        if (isEntered) {
             probe.request(child.position, child.length);
         }
         if (!summarizes && child.descendantBytes < MAX_FOLDED_BYTES) {

@@ -25,7 +25,10 @@ final class TimelineReader {
             }
             boolean isWhole = child.firstOffset >= lookup.fromOffset && child.lastOffset < lookup.toOffset;
             boolean summarizes = lookup.acceptsSummaries() && child.hasSummary();
-            if (summarizes && isWhole && lookup.addSummary(cursor.key, cursor.field, child.readSummary())) {
+            if (summarizes
+                    && lookup.allowsSummaryFrom(child.firstOffset)
+                    && child.lastOffset < lookup.toOffset
+                    && lookup.addSummary(cursor.key, cursor.field, child.readSummary())) {
                 continue;
             }
             if (!summarizes && isWhole && child.height > 0 && child.descendantBytes <= MAX_PREFETCHED_BYTES) {

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,12 +16,12 @@ final class WriteColumnWriter {
     private static final int BLOCK_ROWS = 16;
     private static final int FULL_PARTITION_BYTES = 512 << 10;
 
-    /** The rows of one stream with equal templates. Only {@link #searchKey} changes. */
+    /** The rows of one stream with equal templates. */
     private static final class Template {
         final ByteSlice bytes = new ByteSlice();
         int streamId;
         int index;
-        long basePosition;
+        long minPosition = Long.MAX_VALUE;
 
         @Override
         public int hashCode() {
@@ -40,7 +40,7 @@ final class WriteColumnWriter {
     private final List<WritePartition> partitions = new ArrayList<>();
     private final ByteWriter blocks = new ByteWriter();
     private final LongArrayList directory = new LongArrayList();
-    private final Map<Template, Template> templates = new HashMap<>();
+    private final Map<Template, Template> templates = new LinkedHashMap<>();
     private final Template searchKey = new Template();
     private final ByteWriter encodedTemplates = new ByteWriter();
     private final IntArrayList templateEnds = new IntArrayList();
@@ -50,6 +50,7 @@ final class WriteColumnWriter {
     private long firstOffset;
     private long previousId;
     private long previousOffset;
+    private int templateBytes;
     private int blockStart;
     private int blockRowCount;
 
@@ -71,7 +72,7 @@ final class WriteColumnWriter {
         IdCodec.writeId(blocks, row.requestId, previousId);
         blocks.writeSigned(row.offset - previousOffset);
         blocks.writeUnsigned(template.index);
-        blocks.writeSigned(row.position - template.basePosition);
+        template.minPosition = Math.min(template.minPosition, row.minPosition);
         row.values.writeTo(blocks);
         previousId = row.requestId;
         previousOffset = row.offset;
@@ -80,7 +81,7 @@ final class WriteColumnWriter {
         if (blockRowCount == BLOCK_ROWS) {
             finishBlock();
         }
-        if (blocks.size() + encodedTemplates.size() >= FULL_PARTITION_BYTES) {
+        if (blocks.size() + templateBytes >= FULL_PARTITION_BYTES) {
             writePartition();
         }
     }
@@ -101,12 +102,8 @@ final class WriteColumnWriter {
             template.bytes.wrap(row.template.toByteArray(), 0, row.template.getLength());
             template.streamId = row.streamId;
             template.index = templates.size();
-            template.basePosition = row.position;
             templates.put(template, template);
-            encodedTemplates.writeUnsigned(row.streamId);
-            encodedTemplates.writeUnsigned(row.position);
-            row.template.writeTo(encodedTemplates);
-            templateEnds.add(encodedTemplates.size());
+            templateBytes += row.template.getLength();
         }
         return template;
     }
@@ -122,6 +119,12 @@ final class WriteColumnWriter {
     private void writePartition() throws IOException {
         if (blockRowCount > 0) {
             finishBlock();
+        }
+        for (Template template : templates.keySet()) {
+            encodedTemplates.writeUnsigned(template.streamId);
+            encodedTemplates.writeUnsigned(template.minPosition);
+            template.bytes.writeTo(encodedTemplates);
+            templateEnds.add(encodedTemplates.size());
         }
         partitions.add(new WritePartition(
                 firstId,
@@ -148,5 +151,6 @@ final class WriteColumnWriter {
         templates.clear();
         encodedTemplates.clear();
         templateEnds.clear();
+        templateBytes = 0;
     }
 }

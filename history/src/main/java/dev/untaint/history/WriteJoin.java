@@ -20,15 +20,15 @@ final class WriteJoin {
     /** A block that may have rows of an id. */
     private record Candidate(RowCursor rows, int blockIndex, long requestId) {}
 
-    private final Columns columns;
+    private final Columns.Steps column;
     private final long[] requestIds;
     private final List<Candidate> candidates = new ArrayList<>();
     private int partitionIndex;
     private int candidateIndex;
     private @Nullable Candidate current;
 
-    WriteJoin(Columns columns, long[] requestIds) {
-        this.columns = columns;
+    WriteJoin(Columns.Steps column, long[] requestIds) {
+        this.column = column;
         this.requestIds = requestIds;
     }
 
@@ -42,7 +42,7 @@ final class WriteJoin {
                 }
             }
             while (candidateIndex == candidates.size()) {
-                if (partitionIndex == columns.writes.length) {
+                if (partitionIndex == column.partitions().length) {
                     return null;
                 }
                 findCandidates();
@@ -57,20 +57,20 @@ final class WriteJoin {
         candidates.clear();
         candidateIndex = 0;
         List<Range> ranges = new ArrayList<>();
-        while (partitionIndex < columns.writes.length && ranges.size() < MAX_BATCH_PARTITIONS) {
-            WritePartition partition = columns.writes[partitionIndex];
+        while (partitionIndex < column.partitions().length && ranges.size() < MAX_BATCH_PARTITIONS) {
+            WritePartition partition = column.partitions()[partitionIndex];
             int fromIndex = Columns.findLowerBound(requestIds, partition.firstId());
             int toIndex = fromIndex;
             while (toIndex < requestIds.length && requestIds[toIndex] <= partition.lastId()) {
                 toIndex++;
             }
             if (toIndex > fromIndex) {
-                ranges.add(new Range(new RowCursor(columns.file, partition), fromIndex, toIndex));
+                ranges.add(new Range(new RowCursor(column.file(), partition), fromIndex, toIndex));
                 partitionIndex++;
             } else if (toIndex < requestIds.length) {
-                partitionIndex = columns.findWritePartition(requestIds[toIndex]);
+                partitionIndex = Columns.findLowerBound(column.lastIds(), requestIds[toIndex]);
             } else {
-                partitionIndex = columns.writes.length;
+                partitionIndex = column.partitions().length;
             }
         }
         ranges.forEach(this::requestEntries);
@@ -80,12 +80,13 @@ final class WriteJoin {
     private void requestEntries(Range range) {
         WritePartition partition = range.rows.partition;
         if (isDense(range)) {
-            columns.file.prefetch(partition.position(), partition.getEndPosition());
+            column.file().prefetch(partition.position(), partition.getEndPosition());
             return;
         }
         for (int index = range.fromIndex; index < range.toIndex; index++) {
             int blockIndex = partition.estimateBlock(requestIds[index]);
-            columns.file.prefetch(range.rows.getEntryPosition(blockIndex), range.rows.getEntryPosition(blockIndex + 1));
+            column.file()
+                    .prefetch(range.rows.getEntryPosition(blockIndex), range.rows.getEntryPosition(blockIndex + 1));
         }
     }
 
@@ -109,7 +110,7 @@ final class WriteJoin {
             }
         }
         if (!isDense(range) && candidates.size() > firstCandidate) {
-            columns.file.prefetch(partition.position() + partition.blockBytes(), partition.getDirectoryPosition());
+            column.file().prefetch(partition.position() + partition.blockBytes(), partition.getDirectoryPosition());
             for (Candidate candidate : candidates.subList(firstCandidate, candidates.size())) {
                 rows.prefetchBlock(candidate.blockIndex);
             }

@@ -8,14 +8,14 @@ import it.unimi.dsi.fastutil.HashCommon;
  * next block or partition. The four parts follow each other from {@code position}, to which their positions refer.
  *
  * <pre>
- * blocks          rows: | {@link IdCodec request id} | offset | template index | position | values |
- * templates       | stream id | base position | the {@link RecordTemplate}'s template |
+ * blocks          rows: | {@link IdCodec request id} | offset | template index | values |
+ * templates       | stream id | its rows' least position | the {@link RecordTemplate}'s template |
  * template table  aligned: the position of each template, and the end of the last (4 bytes each)
  * directory       aligned, per block: | last id (8) | position (4) | length (4) | Bloom filter of its ids (16) |
  * </pre>
  *
  * <p>A row's id and offset are differences from those of the previous row of its block, or else from {@code firstId}
- * and {@code firstOffset}. Its position is a difference from its template's base position.
+ * and {@code firstOffset}.
  */
 record WritePartition(
         long firstId,

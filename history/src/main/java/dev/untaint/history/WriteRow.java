@@ -13,5 +13,6 @@ final class WriteRow {
     long requestId;
     long offset;
     int streamId;
-    long position;
+    /** A lower bound of the position, which suffices to tell that most steps are visible. */
+    long minPosition;
 }

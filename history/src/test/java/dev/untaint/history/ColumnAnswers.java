@@ -12,6 +12,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordTemplate;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.WriteProjection;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -27,17 +28,16 @@ final class ColumnAnswers {
     private ColumnAnswers() {}
 
     /** Returns the projected steps by request id. */
-    static Map<Long, List<String>> listRows(WriteCursor steps, LongUnaryOperator offsetMapping) {
+    static Map<Long, List<String>> listRows(WriteCursor steps, StepColumn column, LongUnaryOperator offsetMapping) {
         Map<Long, List<String>> rowsById = new TreeMap<>();
         RecordTemplate row = new RecordTemplate();
         for (RecordView step; (step = steps.readNext()) != null; ) {
-            WriteProjection.projectStep(step, row);
+            WriteProjection.projectStep(step, column, row);
             rowsById.computeIfAbsent(step.getRequestId(), _ -> new ArrayList<>())
-                    .add("%d %d %d %s %s"
+                    .add("%d %d %s %s"
                             .formatted(
                                     offsetMapping.applyAsLong(steps.getOffset()),
                                     steps.getShardId(),
-                                    steps.getPosition(),
                                     formatBytes(row.getTemplate()),
                                     formatBytes(row.getValues())));
         }

@@ -13,6 +13,7 @@ import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.InMemoryStore;
@@ -195,11 +196,13 @@ final class HistoryPair implements AutoCloseable {
             }
             return true;
         });
-        WriteCursor found = actual.createReader().findWrites(requestIds.toLongArray(), from, to);
-        WriteCursor expected =
-                model.createReader().findWrites(requestIds.toLongArray(), toModelOffset(from), toModelOffset(to));
-        assertThat(ColumnAnswers.listRows(found, offset -> offset))
-                .isEqualTo(ColumnAnswers.listRows(expected, offset -> offsets.getLong((int) offset)));
+        for (StepColumn column : StepColumn.values()) {
+            long[] ids = requestIds.toLongArray();
+            WriteCursor found = actual.createReader().findSteps(column, ids, from, to);
+            WriteCursor expected = model.createReader().findSteps(column, ids, toModelOffset(from), toModelOffset(to));
+            assertThat(ColumnAnswers.listRows(found, column, offset -> offset))
+                    .isEqualTo(ColumnAnswers.listRows(expected, column, offset -> offsets.getLong((int) offset)));
+        }
     }
 
     /** Compares the events and the summary of a field in a range of offsets. */

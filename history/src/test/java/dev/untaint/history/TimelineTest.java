@@ -16,6 +16,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
@@ -240,7 +241,7 @@ class TimelineTest {
                 .max(Comparator.comparingLong(run -> run.getFile().getFileBytes()))
                 .orElseThrow()
                 .getColumns());
-        assertThat(columns.writes).hasSizeGreaterThan(2);
+        assertThat(columns.getSteps(StepColumn.WRITES).partitions()).hasSizeGreaterThan(2);
         assertThat(columns.timelines).hasSizeGreaterThan(1);
 
         assertThat(readRequestIds(findAllWrites(history), Integer.MAX_VALUE)

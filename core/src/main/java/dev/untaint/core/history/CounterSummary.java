@@ -33,6 +33,7 @@ public final class CounterSummary {
 
     long minPosition = Long.MAX_VALUE;
 
+    private long firstOffset = Long.MAX_VALUE;
     private long lastOffset = -1;
     private long lastWriteOffset = -1;
     private long minValue = 2 * MAX_MAGNITUDE;
@@ -45,8 +46,9 @@ public final class CounterSummary {
     }
 
     /** Returns the summary that {@link #writeTo} wrote. */
-    public static CounterSummary readFrom(ByteReader reader, long lastOffset) {
+    public static CounterSummary readFrom(ByteReader reader, long firstOffset, long lastOffset) {
         CounterSummary summary = new CounterSummary();
+        summary.firstOffset = firstOffset;
         summary.lastOffset = lastOffset;
         summary.lastShardId = (int) reader.readUnsigned();
         summary.minPosition = reader.readUnsigned();
@@ -65,7 +67,7 @@ public final class CounterSummary {
         return summary;
     }
 
-    /** Writes the summary of a counter, without the offset of its last record. It is part of the stored format. */
+    /** Writes the summary of a counter, without its first and last offset. It is part of the stored format. */
     public void writeTo(ByteWriter writer) {
         writer.writeUnsigned(lastShardId);
         writer.writeUnsigned(minPosition);
@@ -120,6 +122,10 @@ public final class CounterSummary {
         recordAccess(offset, shardId, position);
     }
 
+    public long getFirstOffset() {
+        return firstOffset;
+    }
+
     public long getLastOffset() {
         return lastOffset;
     }
@@ -129,6 +135,7 @@ public final class CounterSummary {
         isCounter &= other.isCounter;
         wasAbsent |= other.wasAbsent;
         addCount += other.addCount;
+        firstOffset = Math.min(firstOffset, other.firstOffset);
         minPosition = Math.min(minPosition, other.minPosition);
         minValue = Math.min(minValue, other.minValue);
         maxValue = Math.max(maxValue, other.maxValue);
@@ -151,6 +158,7 @@ public final class CounterSummary {
     }
 
     private void recordAccess(long offset, int shardId, long position) {
+        firstOffset = Math.min(firstOffset, offset);
         minPosition = Math.min(minPosition, position);
         if (offset > lastOffset) {
             lastOffset = offset;

@@ -1,6 +1,7 @@
 package dev.untaint.core.history;
 
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,6 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
-    public void findRequestWrites(
-            long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
-        delegate.findRequestWrites(requestIds, fromOffset, toOffset, offsets, foundIds);
-    }
-
-    @Override
     public void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {
         delegate.prefetch(offsets, fromIndex, toIndex);
     }
@@ -46,8 +41,8 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
-    public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
-        return delegate.findWrites(requestIds, fromOffset, toOffset);
+    public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
+        return delegate.findSteps(column, requestIds, fromOffset, toOffset);
     }
 
     @Override

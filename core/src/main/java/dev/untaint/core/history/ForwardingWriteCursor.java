@@ -19,7 +19,7 @@ abstract class ForwardingWriteCursor implements WriteCursor {
     }
 
     @Override
-    public long getPosition() {
-        return source.getPosition();
+    public long getMinPosition() {
+        return source.getMinPosition();
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.core.history;
 
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongPredicate;
@@ -32,25 +33,6 @@ public interface HistoryReader {
     void findRecords(long fromOffset, long toOffset, int maxCount, LongArrayList offsets);
 
     /**
-     * Looks up the writes of many requests in {@link Index#REQUEST}, which is much faster than one at a time. Each
-     * result adds its offset to {@code offsets}, and its id to {@code foundIds}. The offsets of one id are in
-     * increasing order, but the results of different ids may be interleaved.
-     *
-     * @param requestIds in strictly increasing order
-     */
-    default void findRequestWrites(
-            long[] requestIds, long fromOffset, long toOffset, LongArrayList offsets, LongArrayList foundIds) {
-        for (long requestId : requestIds) {
-            int initialSize = offsets.size();
-            long term = Terms.ofRequest(requestId);
-            findOffsets(Index.REQUEST, term, true, fromOffset, toOffset, Integer.MAX_VALUE, offsets);
-            for (int index = initialSize; index < offsets.size(); index++) {
-                foundIds.add(requestId);
-            }
-        }
-    }
-
-    /**
      * Announces reads of the elements of {@code offsets} from {@code fromIndex} to {@code toIndex}, so that their disk
      * reads overlap. It changes no result. The range should have at most {@link #PREFETCH_COUNT} elements.
      */
@@ -65,13 +47,17 @@ public interface HistoryReader {
     default void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {}
 
     /**
-     * Returns the steps in which some requests start, write, send or emit. A sealed history has them in its write
-     * column. A reader has one cursor at a time.
+     * Returns the steps of some requests that belong to {@code column}. A reader has one cursor at a time.
      *
      * @param requestIds in strictly increasing order
      */
+    default WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
+        return new IndexedWriteCursor(this, column, requestIds, fromOffset, toOffset);
+    }
+
+    /** Calls {@link #findSteps} for the steps that write, send or emit. */
     default WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
-        return new IndexedWriteCursor(this, requestIds, fromOffset, toOffset);
+        return findSteps(StepColumn.WRITES, requestIds, fromOffset, toOffset);
     }
 
     /**

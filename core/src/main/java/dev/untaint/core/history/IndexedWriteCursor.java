@@ -1,13 +1,14 @@
 package dev.untaint.core.history;
 
 import dev.untaint.core.record.RecordView;
-import dev.untaint.core.record.WriteProjection;
+import dev.untaint.core.record.StepColumn;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the steps of requests in {@link Index#REQUEST}, for a part of a history that has no write column. */
 public final class IndexedWriteCursor implements WriteCursor {
     private final HistoryReader reader;
+    private final StepColumn column;
     private final long[] requestIds;
     private final long fromOffset;
     private final long toOffset;
@@ -18,8 +19,10 @@ public final class IndexedWriteCursor implements WriteCursor {
     private int nextIdIndex;
     private int nextIndex;
 
-    public IndexedWriteCursor(HistoryReader reader, long[] requestIds, long fromOffset, long toOffset) {
+    public IndexedWriteCursor(
+            HistoryReader reader, StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
         this.reader = reader;
+        this.column = column;
         this.requestIds = requestIds;
         this.fromOffset = fromOffset;
         this.toOffset = toOffset;
@@ -32,7 +35,7 @@ public final class IndexedWriteCursor implements WriteCursor {
             long requestId = foundIds.getLong(nextIndex);
             RecordView step = reader.read(offsets.getLong(nextIndex++));
             // The index also has the step that sent a child request.
-            if (step != null && step.getRequestId() == requestId && WriteProjection.hasRow(step)) {
+            if (step != null && step.getRequestId() == requestId && column.contains(step)) {
                 return step;
             }
         }
@@ -50,7 +53,7 @@ public final class IndexedWriteCursor implements WriteCursor {
     }
 
     @Override
-    public long getPosition() {
+    public long getMinPosition() {
         return reader.getPosition();
     }
 

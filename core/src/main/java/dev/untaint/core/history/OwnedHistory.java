@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -111,15 +112,21 @@ public final class OwnedHistory extends ForwardingHistory {
         }
 
         @Override
-        public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
-            return new ForwardingWriteCursor(super.findWrites(requestIds, fromOffset, toOffset)) {
+        public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
+            return new ForwardingWriteCursor(super.findSteps(column, requestIds, fromOffset, toOffset)) {
                 @Override
                 public @Nullable RecordView readNext() {
-                    RecordView step = source.readNext();
-                    while (step != null && filterRecord(step, source.getShardId(), source.getPosition()) == null) {
-                        step = source.readNext();
+                    for (RecordView step; (step = source.readNext()) != null; ) {
+                        if (isVisible(step.getKey(), source.getShardId(), source.getMinPosition())) {
+                            return step;
+                        }
+                        // In a stream that is partly hidden, only the record's exact position decides.
+                        step = streamsById.get(source.getShardId()) == null ? null : read(source.getOffset());
+                        if (step != null) {
+                            return step;
+                        }
                     }
-                    return step;
+                    return null;
                 }
 
                 @Override

@@ -6,6 +6,7 @@ import dev.untaint.core.record.FieldEvent;
 import dev.untaint.core.record.FieldSplitter;
 import dev.untaint.core.record.RecordTemplate;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.WriteProjection;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntToLongFunction;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ProjectingReader extends ForwardingReader {
     /** Splitting a larger record for each of its fields would take quadratic time. */
     private static final int MAX_SPLIT_OPS = 32;
+    /** A summary of an earlier event is offered if that is at most this many offsets before the range. */
+    private static final int EARLIER_OFFSETS = 16;
 
     private final IntToLongFunction serviceHashes;
     private final FieldSplitter splitter = new FieldSplitter();
@@ -30,17 +33,17 @@ final class ProjectingReader extends ForwardingReader {
     }
 
     @Override
-    public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+    public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
         RecordTemplate row = new RecordTemplate();
         ByteWriter record = new ByteWriter();
-        return new ForwardingWriteCursor(super.findWrites(requestIds, fromOffset, toOffset)) {
+        return new ForwardingWriteCursor(super.findSteps(column, requestIds, fromOffset, toOffset)) {
             @Override
             public @Nullable RecordView readNext() {
                 RecordView step = source.readNext();
                 if (step == null) {
                     return null;
                 }
-                WriteProjection.projectStep(step, row);
+                WriteProjection.projectStep(step, column, row);
                 RecordTemplate.expand(
                         new ByteReader(row.getTemplate().toByteArray()),
                         new ByteReader(row.getValues().toByteArray()),
@@ -61,6 +64,11 @@ final class ProjectingReader extends ForwardingReader {
     @Override
     public void summarizeField(
             long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
+        if (consumer.acceptsEarlierEvents()) {
+            LongArrayList earlier = new LongArrayList();
+            findOffsets(Index.FIELD, term, false, fromOffset - EARLIER_OFFSETS, fromOffset, EARLIER_OFFSETS, earlier);
+            var _ = !earlier.isEmpty() && offerSummary(term, earlier.topLong(), consumer);
+        }
         long maxSize = (long) offsets.size() + maxCount;
         visitOffsets(Index.FIELD, term, false, fromOffset, toOffset, offset -> {
             if (offset % 2 != 0 || !offerSummary(term, offset, consumer)) {

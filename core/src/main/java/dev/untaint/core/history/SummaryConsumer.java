@@ -11,4 +11,12 @@ public interface SummaryConsumer {
      * @return false to get smaller summaries, or the events' offsets, instead
      */
     boolean acceptSummary(ByteSlice key, ByteSlice field, CounterSummary summary);
+
+    /**
+     * Returns whether the first summary may start before the requested range. That saves the reads with which the
+     * history would find the range's first event.
+     */
+    default boolean acceptsEarlierEvents() {
+        return false;
+    }
 }

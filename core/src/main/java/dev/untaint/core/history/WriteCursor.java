@@ -1,11 +1,12 @@
 package dev.untaint.core.history;
 
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.WriteProjection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the steps in which some requests start, write, send or emit. The steps of one request are in offset
+ * Iterates over the steps that some requests have in one {@link StepColumn}. The steps of one request are in offset
  * order, but those of different requests may be interleaved. One thread uses it at a time.
  */
 public interface WriteCursor {
@@ -20,5 +21,6 @@ public interface WriteCursor {
 
     int getShardId();
 
-    long getPosition();
+    /** Returns a lower bound of the position. */
+    long getMinPosition();
 }

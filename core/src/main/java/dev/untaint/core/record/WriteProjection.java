@@ -9,40 +9,32 @@ import static dev.untaint.core.record.StreamRecordCodec.OUTCOME_SHIFT;
 import static dev.untaint.core.record.StreamRecordCodec.STEP;
 
 /**
- * Reduces a step to what a repair needs of a member, which is a row of the write column. The result is a valid step.
+ * Reduces a step to what a repair needs of a member, which is a row of a column. The result is a valid step.
  *
  * <ul>
- *   <li>It keeps the request id, the key, the handler, the outcome, and whether the step is the first of a root call.
- *   <li>A write keeps its kind, its field and its delta, a send its child id, and an emit everything.
- *   <li>Reads are omitted.
- *   <li>A root call's first step, and a step with a send, keep their {@link RequestInfo}.
- *   <li>A child request's first step keeps its time and its due time.
+ *   <li>It keeps the request id, the key, the handler and the outcome.
+ *   <li>In {@link StepColumn#WRITES}, a write keeps its kind, its field and its delta, a send its child id, and an emit
+ *       everything. Reads are omitted. A step with a send keeps its {@link RequestInfo}.
+ *   <li>In {@link StepColumn#STARTS}, a step keeps its {@link RequestInfo}, an empty input and no operations. That of a
+ *       child request keeps its time and its due time.
  * </ul>
  */
 public final class WriteProjection {
     private WriteProjection() {}
 
-    /** Returns whether {@code record} is a step that writes, sends, emits or starts a request. It moves the cursor. */
-    public static boolean hasRow(RecordView record) {
-        boolean hasRow = startsRequest(record);
-        for (OpCursor op = record.rewindOps(); record.isStep() && !hasRow && op.next(); ) {
-            hasRow = !op.getKind().isRead();
-        }
-        return hasRow;
-    }
-
     /** Replaces the content of {@code output}, and moves the step's cursor. */
-    public static void projectStep(RecordView step, RecordTemplate output) {
+    public static void projectStep(RecordView step, StepColumn column, RecordTemplate output) {
+        boolean isStart = column == StepColumn.STARTS;
         int writeCount = 0;
-        boolean keepsRequest = startsRequest(step);
-        for (OpCursor op = step.rewindOps(); op.next(); ) {
+        boolean sends = false;
+        for (OpCursor op = step.rewindOps(); !isStart && op.next(); ) {
             writeCount += op.getKind().isRead() ? 0 : 1;
-            keepsRequest |= op.getKind() == OpCursor.Kind.SEND;
+            sends |= op.getKind() == OpCursor.Kind.SEND;
         }
         output.clear();
-        addHeader(step, keepsRequest, output);
+        addHeader(step, isStart, isStart || sends, output);
         output.getLiterals().writeUnsigned(writeCount);
-        for (OpCursor op = step.rewindOps(); op.next(); ) {
+        for (OpCursor op = step.rewindOps(); !isStart && op.next(); ) {
             if (!op.getKind().isRead()) {
                 addOp(op, step.getRequestId(), output);
             }
@@ -50,11 +42,9 @@ public final class WriteProjection {
         output.finish();
     }
 
-    private static boolean startsRequest(RecordView step) {
-        return step.hasInput() || step.isChildMarker();
-    }
-
-    private static void addHeader(RecordView step, boolean keepsRequest, RecordTemplate output) {
+    private static void addHeader(RecordView step, boolean isStart, boolean keepsRequest, RecordTemplate output) {
+        boolean hasInput = isStart && step.hasInput();
+        boolean hasDueTime = isStart && step.isChildMarker();
         Outcome outcome = step.getOutcome();
         Rerun rerun = keepsRequest ? step.getRerun() : null;
         TraceId traceId = keepsRequest ? step.getTraceId() : TraceId.NONE;
@@ -63,8 +53,8 @@ public final class WriteProjection {
         int header = STEP
                 | (hasParent ? HAS_PARENT : 0)
                 | (hasTrace ? HAS_TRACE : 0)
-                | (step.hasInput() ? HAS_INPUT : 0)
-                | (step.isChildMarker() ? HAS_DUE_TIME : 0)
+                | (hasInput ? HAS_INPUT : 0)
+                | (hasDueTime ? HAS_DUE_TIME : 0)
                 | (outcome == null ? 0 : EXTENDED_OUTCOME_CODE << OUTCOME_SHIFT);
         output.getLiterals().writeByte(header);
         if (outcome != null) {
@@ -82,7 +72,7 @@ public final class WriteProjection {
             output.addFixedLong(traceId.high());
             output.addFixedLong(traceId.low());
         }
-        if (step.isChildMarker()) {
+        if (hasDueTime) {
             output.addSigned(step.getTimeMillis() - Ids.getTimeMillis(step.getRequestId()));
             output.addSigned(step.getTimeMillis() - step.getChildDueMillis());
         } else {
@@ -96,7 +86,7 @@ public final class WriteProjection {
         omitComponents(keepsRequest ? 1 : 2, output);
         output.addText(step.getKey());
         step.getHandler().writeTo(output.getLiterals());
-        omitComponents(step.hasInput() ? 1 : 0, output);
+        omitComponents(hasInput ? 1 : 0, output);
     }
 
     private static void addOp(OpCursor op, long requestId, RecordTemplate output) {

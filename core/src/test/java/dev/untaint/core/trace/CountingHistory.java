@@ -8,6 +8,7 @@ import dev.untaint.core.history.Index;
 import dev.untaint.core.history.SummaryConsumer;
 import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StoredRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,13 +43,13 @@ final class CountingHistory extends ForwardingHistory {
         return new ForwardingReader(super.createReader()) {
             /** Counts each id, and each step that it finds. */
             @Override
-            public WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
+            public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
                 accessCount.addAndGet(requestIds.length);
-                for (WriteCursor steps = super.findWrites(requestIds, fromOffset, toOffset);
+                for (WriteCursor steps = super.findSteps(column, requestIds, fromOffset, toOffset);
                         steps.readNext() != null; ) {
                     accessCount.incrementAndGet();
                 }
-                return super.findWrites(requestIds, fromOffset, toOffset);
+                return super.findSteps(column, requestIds, fromOffset, toOffset);
             }
 
             /** Offers no summaries, so the bounds also hold for records that are not sealed. */

@@ -3,17 +3,15 @@ package dev.untaint.core.report.explain;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordView;
-import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.selection.GroupHistory;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
@@ -55,7 +53,8 @@ final class LastWriterSearch {
                         true,
                         closure.firstOffset(),
                         closure.endOffset(),
-                        stored -> !recordIfWriter(stored) && ++scannedCount < MAX_SCANNED_WRITES);
+                        stored -> !recordIfWriter(stored.shardId(), stored.record())
+                                && ++scannedCount < MAX_SCANNED_WRITES);
         if (scannedCount == MAX_SCANNED_WRITES) {
             searchMembers();
         }
@@ -65,37 +64,26 @@ final class LastWriterSearch {
     /** Batches with later ids come first, because each writer that is found narrows the range for the others. */
     private void searchMembers() {
         long fromOffset = Math.max(closure.firstOffset(), source.history().getStartOffset());
-        LongArrayList offsets = new LongArrayList();
         List<MemberBatch> batches = closure.batches().stream()
                 .filter(batch -> batch.size() > 0)
                 .sorted(Comparator.comparingLong(batch -> -batch.ids()[batch.size() - 1]))
                 .toList();
         for (MemberBatch batch : batches) {
-            offsets.clear();
-            reader.findRequestWrites(batch.ids(), fromOffset, closure.endOffset(), offsets, new LongArrayList());
-            offsets.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
-            for (int index = 0; index < offsets.size(); index++) {
-                reader.prefetchFrom(offsets, index);
-                if (recordIfWriter(offsets.getLong(index))) {
-                    fromOffset = offsets.getLong(index) + 1;
-                    break;
+            WriteCursor steps = reader.findWrites(batch.ids(), fromOffset, closure.endOffset());
+            for (RecordView step; (step = steps.readNext()) != null; ) {
+                if (steps.getOffset() >= fromOffset
+                        && step.getKey().contentEquals(keyBytes)
+                        && recordIfWriter(steps.getShardId(), step.decode())) {
+                    fromOffset = steps.getOffset() + 1;
                 }
             }
         }
     }
 
-    private boolean recordIfWriter(long offset) {
-        RecordView view = reader.read(offset);
-        return view != null
-                && view.isStep()
-                && view.getKey().contentEquals(keyBytes)
-                && recordIfWriter(new StoredRecord(offset, reader.getShardId(), reader.getPosition(), view.decode()));
-    }
-
-    private boolean recordIfWriter(StoredRecord stored) {
-        if (stored.record() instanceof StreamRecord.Step step
+    private boolean recordIfWriter(int shardId, StreamRecord record) {
+        if (record instanceof StreamRecord.Step step
                 && step.key().equals(key)
-                && source.topology().getShard(stored.shardId()).service().equals(service)
+                && source.topology().getShard(shardId).service().equals(service)
                 && step.ops().stream()
                         .anyMatch(op ->
                                 op instanceof Op.Write write && write.field().equals(field))

@@ -54,9 +54,13 @@ public final class RetentionCheck {
         }
     }
 
+    public boolean needsStartTime(long requestId) {
+        return Ids.getTimeMillis(requestId) < sharedBeforeMillis;
+    }
+
     /** Adds the time of a member's {@code step} to {@code startTimes} if a group may need it. Any thread may call. */
     public void collectStartTime(RecordView step, Candidates startTimes) {
-        if (step.isChildMarker() && Ids.getTimeMillis(step.getRequestId()) < sharedBeforeMillis) {
+        if (step.isChildMarker() && needsStartTime(step.getRequestId())) {
             startTimes.add(
                     step.getRequestId(), MemberBatch.encodeStartTime(((StreamRecord.Step) step.decode()).timeMillis()));
         }

@@ -56,15 +56,18 @@ final class Counters {
         if (counter == null) {
             return false;
         }
-        if (isCountable(offset, delta)) {
+        boolean isCountable = isCountable(offset, delta);
+        if (isCountable) {
             counter.removeAdd(delta);
             if (counter.isUnobserved()) {
                 // Only the compensation changes, so many adds can share one update at the end of the sweep.
-                queue.add(row, offset < counter.getFromOffset() ? offset : context.endOffset - 1);
+                queue.add(row, offset < counter.getFirstTaintOffset() ? offset : context.endOffset - 1);
                 return true;
             }
         }
-        countersByRow.remove(row);
+        if (!isCountable || !counter.discardWidenedSummary()) {
+            countersByRow.remove(row);
+        }
         queue.add(row, table.get(row, FieldTable.Column.START_OFFSET));
         return true;
     }
@@ -83,12 +86,16 @@ final class Counters {
         boolean isExtended = counter.extend(startOffset, context.endOffset);
         fold.addWork(1);
         boolean isScanned = false;
-        if (counter.hasGaps() && counter.isUnobserved()) {
+        if ((isExtended || counter.hasGaps()) && counter.isUnobserved()) {
             FieldName name = table.getName(row);
             isScanned = isExtended && fold.keyScans.findNext(table.getKeyRow(row), name, startOffset) != KeyScans.NONE;
-            if (!isScanned) {
+            if (!isScanned && counter.hasGaps()) {
                 loadPage(name, counter);
             }
+        }
+        if (!isScanned && counter.summary.isCounter && !counter.isUnobserved() && counter.discardWidenedSummary()) {
+            queue.add(row, startOffset);
+            return true;
         }
         if (isScanned || !counter.isUnobserved()) {
             countersByRow.remove(row);
@@ -104,7 +111,9 @@ final class Counters {
 
     /** Leaves the fields with few records to folds, which need no memory between their runs. */
     void dropSmallCounters() {
-        countersByRow.values().removeIf(counter -> counter.getRecordCount() < MIN_PAGE_RECORDS);
+        countersByRow
+                .values()
+                .removeIf(counter -> Math.max(counter.getRecordCount(), counter.summary.addCount) < MIN_PAGE_RECORDS);
         countersByRow.trim();
     }
 

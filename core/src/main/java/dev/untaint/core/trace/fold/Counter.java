@@ -15,23 +15,36 @@ import org.jspecify.annotations.Nullable;
  * <p>At any point, the clean value is the real one minus some of the members' deltas. So it is at most the sum of their
  * positive deltas below the lowest real value, and at most the sum of their negative ones above the highest. If no
  * threshold lies in between, no surviving step observes a difference, and the clean value at the end is the real one
- * minus all those deltas. Otherwise the field needs a {@code Timeline}. Not thread-safe.
+ * minus all those deltas. Otherwise the field needs a {@code Timeline}.
+ *
+ * <p>The summary may be <b>widened</b>: it then starts before the first tainted write, where a stored summary does. That
+ * can only add values and thresholds, so if the check fails, it is repeated with an exact summary. Not thread-safe.
  */
 public final class Counter {
     /** An estimate, with the summary and the entry in a map. */
     public static final int ALLOCATED_BYTES = 240;
 
-    /** Offsets whose records the summary lacks. */
-    public record Gap(long fromOffset, long toOffset) {}
+    /**
+     * Offsets whose records the summary lacks.
+     *
+     * @param mayWiden whether the summary may also take the records right before {@code fromOffset}
+     */
+    public record Gap(long fromOffset, long toOffset, boolean mayWiden) {
+        Gap(long fromOffset, long toOffset) {
+            this(fromOffset, toOffset, false);
+        }
+    }
 
     /** The records from the start of a gap to {@code toOffset}. */
     public record Page(long toOffset, int recordCount) {}
 
-    public final CounterSummary summary = new CounterSummary();
+    public CounterSummary summary = new CounterSummary();
 
     /** Disjoint ranges between fromOffset and toOffset, with the first one last. */
     private final List<Gap> gaps = new ArrayList<>(1);
 
+    private long firstTaintOffset;
+    private boolean mayWiden = true;
     private long fromOffset;
     private long toOffset;
     private long recordCount;
@@ -40,6 +53,7 @@ public final class Counter {
     private long removedDecrease;
 
     public Counter(long offset) {
+        firstTaintOffset = offset;
         fromOffset = offset;
         toOffset = offset;
     }
@@ -58,17 +72,31 @@ public final class Counter {
                 && summary.keepsResults(removedIncrease, removedDecrease);
     }
 
-    public long getFromOffset() {
-        return fromOffset;
+    /** Discards a summary that may be widened, and returns false if there is none. {@link #extend} must follow. */
+    public boolean discardWidenedSummary() {
+        if (!mayWiden || fromOffset >= firstTaintOffset || !CounterSummary.isSmall(removedIncrease + removedDecrease)) {
+            return false;
+        }
+        mayWiden = false;
+        summary = new CounterSummary();
+        gaps.clear();
+        fromOffset = toOffset;
+        firstTaintOffset = toOffset;
+        return true;
+    }
+
+    public long getFirstTaintOffset() {
+        return firstTaintOffset;
     }
 
     public long getRecordCount() {
         return recordCount;
     }
 
-    /** Adds gaps for what the counter lacks of a range. Returns false if it has all of it. */
+    /** Adds gaps for what the counter lacks of a range. Returns whether the range has grown. */
     public boolean extend(long startOffset, long endOffset) {
-        boolean grows = startOffset < fromOffset || endOffset > toOffset;
+        boolean grows = startOffset < firstTaintOffset || endOffset > toOffset;
+        firstTaintOffset = startOffset;
         if (endOffset > toOffset) {
             gaps.addFirst(new Gap(toOffset, endOffset));
             toOffset = endOffset;
@@ -92,7 +120,8 @@ public final class Counter {
 
     /** Removes the first gap. The caller passes it to {@link #returnGap}. */
     public Gap takeGap() {
-        return gaps.removeLast();
+        Gap gap = gaps.removeLast();
+        return new Gap(gap.fromOffset, gap.toOffset, mayWiden && gap.fromOffset == fromOffset);
     }
 
     /** Removes the first {@code count} gaps, after halving the widest while there are fewer. */
@@ -104,12 +133,13 @@ public final class Counter {
             gaps.set(index, new Gap(widest.fromOffset, middleOffset));
             gaps.add(index, new Gap(middleOffset, widest.toOffset));
         }
-        return Stream.generate(this::takeGap).limit(count).toList();
+        return Stream.generate(gaps::removeLast).limit(count).toList();
     }
 
     /** Notes that the summary has a {@code page} of {@code gap}. Of several gaps, return the last one first. */
     public void returnGap(Gap gap, Page page) {
         recordCount += page.recordCount;
+        fromOffset = Math.min(fromOffset, summary.getFirstOffset());
         if (page.toOffset < gap.toOffset) {
             gaps.addLast(new Gap(page.toOffset, gap.toOffset));
         }

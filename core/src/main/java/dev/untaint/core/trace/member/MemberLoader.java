@@ -6,6 +6,7 @@ import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.trace.closure.Candidates;
 import dev.untaint.core.trace.closure.RetentionCheck;
 import dev.untaint.core.trace.closure.TraceContext;
@@ -75,6 +76,7 @@ public final class MemberLoader {
         for (int index = 0; index < offsets.size(); index++) {
             RecordView step = task.reader.read(offsets.getLong(index));
             if (step != null) {
+                retention.collectStartTime(step, task.startTimes);
                 task.loadStep(offsets.getLong(index), task.reader.getShardId(), step);
             }
         }
@@ -144,8 +146,16 @@ public final class MemberLoader {
 
         void loadMembers(long[] requestIds, int from, int to) {
             long fromOffset = context.history.findFirstOffset(Ids.getTimeMillis(requestIds[from]));
-            WriteCursor steps =
-                    reader.findWrites(Arrays.copyOfRange(requestIds, from, to), fromOffset, context.endOffset);
+            long[] ids = Arrays.copyOfRange(requestIds, from, to);
+            long[] earlyIds =
+                    Arrays.stream(ids).takeWhile(retention::needsStartTime).toArray();
+            if (earlyIds.length > 0) {
+                WriteCursor starts = reader.findSteps(StepColumn.STARTS, earlyIds, fromOffset, context.endOffset);
+                for (RecordView step; (step = starts.readNext()) != null; ) {
+                    retention.collectStartTime(step, startTimes);
+                }
+            }
+            WriteCursor steps = reader.findWrites(ids, fromOffset, context.endOffset);
             for (RecordView step; (step = steps.readNext()) != null; ) {
                 loadStep(steps.getOffset(), steps.getShardId(), step);
             }
@@ -153,7 +163,6 @@ public final class MemberLoader {
         }
 
         void loadStep(long offset, int shardId, RecordView step) {
-            retention.collectStartTime(step, startTimes);
             boolean writes = false;
             boolean emits = false;
             for (OpCursor op = step.rewindOps(); op.next(); ) {

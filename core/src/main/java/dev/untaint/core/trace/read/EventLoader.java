@@ -3,6 +3,8 @@ package dev.untaint.core.trace.read;
 import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
+import dev.untaint.core.history.SummaryConsumer;
+import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.trace.closure.TraceContext;
@@ -97,17 +99,8 @@ public final class EventLoader {
      */
     public Counter.Page summarizeRecords(FieldName name, Counter.Gap gap, int maxCount, CounterSummary summary) {
         counterOffsets.clear();
-        // A page that ends early, at a full window, must not have the summaries after its end.
-        List<CounterSummary> storedSummaries = new ArrayList<>(0);
-        reader.summarizeField(
-                name.fieldTerm, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets, (key, field, stored) -> {
-                    if (key.contentEquals(name.key)
-                            && field.contentEquals(name.field)
-                            && context.getServiceHash(stored.lastShardId) == name.serviceHash) {
-                        storedSummaries.add(stored);
-                    }
-                    return true;
-                });
+        StoredSummaries stored = new StoredSummaries(context, name, gap.mayWiden(), new ArrayList<>());
+        reader.summarizeField(name.fieldTerm, gap.fromOffset(), gap.toOffset(), maxCount, counterOffsets, stored);
         int index = 0;
         while (index < counterOffsets.size() && summary.isCounter && (index == 0 || !largeRecords.isWindowFull())) {
             summarizeRecord(name, counterOffsets.getLong(index++), summary);
@@ -115,12 +108,28 @@ public final class EventLoader {
         long toOffset = index < counterOffsets.size()
                 ? counterOffsets.getLong(index)
                 : getCompleteOffset(counterOffsets, maxCount, gap.toOffset());
-        for (CounterSummary stored : storedSummaries) {
-            if (stored.getLastOffset() < toOffset) {
-                summary.addAll(stored);
+        // A page that ends early, at a full window, must not have the summaries after its end.
+        for (CounterSummary part : stored.summaries) {
+            if (part.getLastOffset() < toOffset) {
+                summary.addAll(part);
             }
         }
         return new Counter.Page(toOffset, index);
+    }
+
+    /** Collects the summaries of one field, and discards those of fields with a colliding term. */
+    private record StoredSummaries(
+            TraceContext context, FieldName name, boolean acceptsEarlierEvents, List<CounterSummary> summaries)
+            implements SummaryConsumer {
+        @Override
+        public boolean acceptSummary(ByteSlice key, ByteSlice field, CounterSummary summary) {
+            if (key.contentEquals(name.key)
+                    && field.contentEquals(name.field)
+                    && context.getServiceHash(summary.lastShardId) == name.serviceHash) {
+                summaries.add(summary);
+            }
+            return true;
+        }
     }
 
     private void summarizeRecord(FieldName name, long offset, CounterSummary summary) {
