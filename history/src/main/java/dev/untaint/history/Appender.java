@@ -23,6 +23,7 @@ final class Appender {
     private MemTable table;
     private long maxTick;
     private long nextBoundaryOffset;
+    private long rangeEndOffset;
 
     /** Without an {@code indexer}, only the store's own indexes are written. */
     Appender(Catalog catalog, Sealer sealer, @Nullable RecordIndexer indexer, int maxMemTableBytes, long maxTick) {
@@ -32,6 +33,7 @@ final class Appender {
         this.maxMemTableBytes = maxMemTableBytes;
         this.table = catalog.getVersion().getMemTables().getLast();
         this.maxTick = maxTick;
+        updateRangeEnd();
     }
 
     static long getTick(long timeMillis) {
@@ -103,7 +105,7 @@ final class Appender {
     }
 
     private void reserveCapacity(int frameBytes, int postingCount) {
-        if (!table.canAdd(frameBytes, postingCount)) {
+        if (!table.canAdd(frameBytes, postingCount) || table.getEndOffset() >= rangeEndOffset) {
             sealer.limitBacklog();
             startMemTable(MemTable.getRequiredCapacity(frameBytes, postingCount));
         }
@@ -114,7 +116,12 @@ final class Appender {
         table = new MemTable(
                 table.getEndOffset(), (int) Math.max(requiredBytes, Math.min(preferredBytes, maxMemTableBytes)));
         nextBoundaryOffset = 0;
+        updateRangeEnd();
         catalog.addMemTable(table);
         sealer.wakeUp();
+    }
+
+    private void updateRangeEnd() {
+        rangeEndOffset = AlignedMergePolicy.create(maxMemTableBytes).getRangeEndOffset(table.getStartOffset());
     }
 }

@@ -8,12 +8,9 @@ import java.util.function.Predicate;
  * each byte is rewritten, and the files of a range number, logarithmically in the size of the history. A merge that
  * reaches half of {@code maxBytes} needs only a growth of 2, so the final files are never much smaller than that.
  */
-record MergePolicy(double minGrowth, long maxBytes) {
+record MergePolicy(double minGrowth, long maxBytes) implements MergeSelector {
     /** Every run costs each lookup a probe, so runs are merged early. */
     static final MergePolicy INDEX = new MergePolicy(3.5, 16L << 30);
-
-    /** Data files are merged only to limit their number, so most bytes are copied twice. */
-    static final MergePolicy DATA = new MergePolicy(24, 8L << 30);
 
     private static final int MAX_INPUT_COUNT = 128;
 
@@ -22,7 +19,9 @@ record MergePolicy(double minGrowth, long maxBytes) {
     }
 
     /** Returns the smallest merge of at most {@code limitBytes}, or an empty list. */
-    <T extends HistoryFile> List<T> selectInputs(List<T> files, Predicate<HistoryFile> isMergeable, long limitBytes) {
+    @Override
+    public <T extends HistoryFile> List<T> selectInputs(
+            List<T> files, Predicate<HistoryFile> isMergeable, long limitBytes) {
         List<T> best = List.of();
         long maxSumBytes = Math.min(maxBytes, limitBytes);
         for (int first = 0; first < files.size(); first++) {

@@ -3,7 +3,7 @@ package dev.untaint.history;
 import java.io.IOException;
 import java.util.List;
 
-/** Merges index runs, and data files, as their {@link MergePolicy} selects. Several threads may merge at once. */
+/** Merges index runs, and data files, as their {@link MergeSelector} selects. Several threads may merge at once. */
 final class Merger {
     private interface Merge<T> {
         HistoryFile createFile(List<T> inputs) throws IOException;
@@ -14,8 +14,10 @@ final class Merger {
 
     private final Catalog catalog;
     private final FileDirectory directory;
+    private final AlignedMergePolicy dataPolicy;
 
-    Merger(Catalog catalog, FileDirectory directory) {
+    Merger(Catalog catalog, FileDirectory directory, int maxMemTableBytes) {
+        this.dataPolicy = AlignedMergePolicy.create(maxMemTableBytes);
         this.catalog = catalog;
         this.directory = directory;
     }
@@ -23,15 +25,14 @@ final class Merger {
     /** Runs at most one merge of each kind, each of at most {@code limitBytes}, and returns whether it ran any. */
     boolean mergeFiles(long limitBytes) throws IOException {
         boolean mergedRuns = merge(IndexRun.class, MergePolicy.INDEX, limitBytes, this::mergeRuns);
-        boolean mergedData = merge(DataFile.class, MergePolicy.DATA, limitBytes, directory::createDataFile);
+        boolean mergedData = merge(DataFile.class, dataPolicy, limitBytes, directory::createDataFile);
         return mergedRuns || mergedData;
     }
 
     /** Returns whether a merge is running, or could start. */
     boolean hasWork() throws IOException {
         return !selectInputs(IndexRun.class, MergePolicy.INDEX, Long.MAX_VALUE).isEmpty()
-                || !selectInputs(DataFile.class, MergePolicy.DATA, Long.MAX_VALUE)
-                        .isEmpty()
+                || !selectInputs(DataFile.class, dataPolicy, Long.MAX_VALUE).isEmpty()
                 || catalog.hasClaimedFiles();
     }
 
@@ -39,7 +40,7 @@ final class Merger {
         return directory.createIndexRun(runs, MergingCursor.mergeRuns(runs), MergedColumns.of(runs));
     }
 
-    private <T extends HistoryFile> List<T> selectInputs(Class<T> type, MergePolicy policy, long limitBytes)
+    private <T extends HistoryFile> List<T> selectInputs(Class<T> type, MergeSelector policy, long limitBytes)
             throws IOException {
         List<T> inputs = policy.selectInputs(catalog.getVersion().getFiles(type), this::isMergeable, limitBytes);
         boolean fits =
@@ -51,7 +52,7 @@ final class Merger {
         return catalog.isMergeable(file) && !(file instanceof IndexRun run && run.getColumns() == null);
     }
 
-    private <T extends HistoryFile> boolean merge(Class<T> type, MergePolicy policy, long limitBytes, Merge<T> merge)
+    private <T extends HistoryFile> boolean merge(Class<T> type, MergeSelector policy, long limitBytes, Merge<T> merge)
             throws IOException {
         List<T> inputs = selectInputs(type, policy, limitBytes);
         if (inputs.isEmpty() || !catalog.claimFiles(inputs)) {

@@ -64,7 +64,7 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
         this.appender = new Appender(catalog, sealer, indexer, options.maxMemTableBytes(), maxTick);
         this.snapshotter = new Snapshotter(catalog, snapshots, options.maxMemTableBytes() / 2);
         Expirer expirer = new Expirer(catalog, base, snapshots, options.foldPause());
-        this.merger = new Merger(catalog, directory);
+        this.merger = new Merger(catalog, directory, options.maxMemTableBytes());
         this.upgrader = new RunUpgrader(catalog, directory, indexer, options.maxMemTableBytes());
         Scrubber scrubber = new Scrubber(catalog, List.of(base, snapshots));
         this.fetcher = new Fetcher(catalog, base, snapshotter, expirer);

@@ -93,10 +93,13 @@ final class HistoryBenchmark {
     private static boolean hasBackgroundWork(Version version) {
         return version.getMemTables().size() > 1
                 || hasMerge(MergePolicy.INDEX, version.getFiles(IndexRun.class))
-                || hasMerge(MergePolicy.DATA, version.getFiles(DataFile.class));
+                || hasMerge(
+                        AlignedMergePolicy.create(
+                                HistoryOptions.createDefault(true).maxMemTableBytes()),
+                        version.getFiles(DataFile.class));
     }
 
-    private static boolean hasMerge(MergePolicy policy, List<? extends HistoryFile> files) {
+    private static boolean hasMerge(MergeSelector policy, List<? extends HistoryFile> files) {
         return !policy.selectInputs(files, _ -> true, Long.MAX_VALUE).isEmpty();
     }
 

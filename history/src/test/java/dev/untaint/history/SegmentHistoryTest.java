@@ -71,6 +71,29 @@ class SegmentHistoryTest {
     }
 
     @Test
+    void mergedDataFilesDoNotDependOnCheckpoints() throws IOException {
+        try (HistoryPair first = new HistoryPair(directory.resolve("first"), 1, HistoryPair.SMALL_FILES);
+                HistoryPair second = new HistoryPair(directory.resolve("second"), 1, HistoryPair.SMALL_FILES)) {
+            for (int round = 0; round < 5; round++) {
+                first.appendRecords(2_000);
+                second.appendRecords(2_000);
+                second.reopen(second.writeCheckpoint(() -> {}));
+            }
+            long rangeBytes = AlignedMergePolicy.create(HistoryPair.SMALL_FILES.maxMemTableBytes())
+                    .smallRangeBytes();
+            List<Path> paths = Stream.of(first, second)
+                    .map(pair -> await().atMost(TIMEOUT)
+                            .until(
+                                    () -> pair.actual.getVersion().getFiles(DataFile.class),
+                                    files ->
+                                            !files.isEmpty() && files.getFirst().getEndOffset() >= rangeBytes))
+                    .map(files -> files.getFirst().getFile().getPath())
+                    .toList();
+            assertThat(paths.getFirst()).hasSameBinaryContentAs(paths.getLast());
+        }
+    }
+
+    @Test
     void expiryDeletesEveryFileAndKeepsTheStores() throws IOException {
         try (HistoryPair pair = new HistoryPair(directory, 2, HistoryPair.SMALL_FILES)) {
             pair.appendRecords(5_000);
