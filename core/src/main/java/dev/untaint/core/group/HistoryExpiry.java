@@ -46,7 +46,7 @@ final class HistoryExpiry {
                         state.getPolicy(), directive.policy().policy())
                 .mapToLong(policy -> ContainmentTraces.select(policy, runs).getPinnedMillis())
                 .reduce(directive.expireBeforeMillis(), Math::min);
-        long offset = Closure.findCleanOffset(closures, state.getHistory().findFirstOffset(expireBeforeMillis));
+        long offset = Closure.findRequiredOffset(closures, state.getHistory().findFirstOffset(expireBeforeMillis));
         if (offset > state.getExpiredOffset()
                 || closures.stream().anyMatch(closure -> state.isObsolete(closure, directive.obsoleteEpoch()))) {
             long beforeMillis = offset > 0 ? expireBeforeMillis : 0;

@@ -1,7 +1,9 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The closure of a repair, as one log group knows it. It is immutable, and holds the members of all groups, once each.
@@ -9,12 +11,26 @@ import java.util.List;
  * @param epoch the epoch that the repair has, or will have if it commits
  * @param firstOffset at most the offset of the first write of a member in this group's history
  * @param endOffset the end of the history that was traced. No step between this and the activation exists.
+ * @param bases with them, a later fold needs no history before {@code firstOffset}. Null if they are too large, or one
+ *     is the result of a service's operations.
  */
 public record Closure(
-        long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
+        long repairId,
+        int epoch,
+        Selector selector,
+        List<MemberBatch> batches,
+        long firstOffset,
+        long endOffset,
+        @Since(4) @Nullable List<FieldBase> bases) {
+    /** Creates a closure without bases. */
+    public Closure(
+            long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
+        this(repairId, epoch, selector, batches, firstOffset, endOffset, null);
+    }
 
     public Closure withContent(List<MemberBatch> otherBatches, long otherFirstOffset, long otherEndOffset) {
-        return new Closure(repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset);
+        return new Closure(
+                repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset, bases);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */
@@ -37,18 +53,27 @@ public record Closure(
     }
 
     /**
-     * Returns the greatest offset up to {@code offset} at which the recorded values reflect all of {@code closures}.
+     * Returns the first offset that the fold of a write at {@code offset} or later may need.
      * Between a closure's firstOffset and endOffset, recorded values may include the writes of its members.
      *
      * @param closures in epoch order
      */
-    public static long findCleanOffset(List<Closure> closures, long offset) {
+    public static long findRequiredOffset(List<Closure> closures, long offset) {
         long cleanOffset = offset;
         for (Closure closure : closures.reversed()) {
-            if (closure.firstOffset < cleanOffset && cleanOffset < closure.endOffset) {
+            if (closure.bases == null && closure.firstOffset < cleanOffset && cleanOffset < closure.endOffset) {
                 cleanOffset = closure.firstOffset;
             }
         }
-        return cleanOffset;
+        return findFirstOverlap(closures, cleanOffset);
+    }
+
+    /** Returns the least firstOffset of the {@code closures} whose range contains {@code offset}, or else that. */
+    public static long findFirstOverlap(List<Closure> closures, long offset) {
+        long firstOffset = offset;
+        for (Closure closure : closures) {
+            firstOffset = offset < closure.endOffset ? Math.min(firstOffset, closure.firstOffset) : firstOffset;
+        }
+        return firstOffset;
     }
 }

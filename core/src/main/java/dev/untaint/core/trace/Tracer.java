@@ -181,7 +181,8 @@ public final class Tracer {
                 && !memberLoader.hasDeferredEffects()
                 && !needsMarkedSearch()
                 && context.endOffset >= input.endOffset()
-                && partitions.getFirstOffset() == FieldQueue.EMPTY;
+                && partitions.getFirstOffset() == FieldQueue.EMPTY
+                && !partitions.hasOutdatedBases();
     }
 
     private int getLoadableCount() {
@@ -215,6 +216,9 @@ public final class Tracer {
             return tailScan.scanPage(endOffset);
         }
         workers.enterPhase(TracePhase.FOLD);
+        if (partitions.getFirstOffset() == FieldQueue.EMPTY) {
+            return partitions.updateBases();
+        }
         return partitions.sweep(ACCEPTED_PER_THREAD * workers.getParallelism());
     }
 
@@ -286,6 +290,7 @@ public final class Tracer {
                 shardsWithWork.stream().boxed().toList(),
                 evaluatingShards.stream().boxed().toList(),
                 memberLoader.getFirstWriteOffset(),
+                idle ? partitions.listBases() : null,
                 new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount()),
                 refusal,
                 Refusals.checkRetention(context.job, retention));

@@ -234,7 +234,13 @@ final class TestRun {
                 selector.traceIds());
         return groups.stream()
                 .map(group -> new Closure(
-                        epoch, epoch, bounded, List.copyOf(group.members), group.output.firstOffset(), group.endOffset))
+                        epoch,
+                        epoch,
+                        bounded,
+                        List.copyOf(group.members),
+                        group.output.firstOffset(),
+                        group.endOffset,
+                        group.output.bases()))
                 .toList();
     }
 }

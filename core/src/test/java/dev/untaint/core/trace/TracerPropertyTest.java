@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs up to three overlapping repairs on random histories, under traffic, and compares them with the oracle. */
+/** Runs up to six overlapping repairs on random histories, under traffic, and compares them with the oracle. */
 class TracerPropertyTest {
     private static final int SEED_FACTOR = Integer.getInteger("untaint.seedFactor", 1);
 
@@ -93,7 +93,7 @@ class TracerPropertyTest {
         }
         workload.runSteps(stepCount);
         List<String> results = new ArrayList<>();
-        for (int repairCount = 1 + random.nextInt(3); repairCount > 0; repairCount--) {
+        for (int repairCount = 1 + random.nextInt(seed % 4 == 0 ? 6 : 3); repairCount > 0; repairCount--) {
             MemoryBudget budget = new MemoryBudget(4L << 40, new TestDisk(Long.MAX_VALUE)::createFile);
             budget.createReservation().resize(seed % 3 == 0 ? 3L << 40 : 0); // Then all pages are spilled.
             TestRun run =

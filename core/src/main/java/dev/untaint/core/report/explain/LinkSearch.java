@@ -15,6 +15,7 @@ import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.FoldState;
 import dev.untaint.core.trace.read.EventLoader;
 import dev.untaint.core.trace.read.FieldName;
+import dev.untaint.core.trace.read.FoldStarts;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ public final class LinkSearch {
         context = scan.createContext();
         loader = new EventLoader(context);
         reader = scan.history().createReader();
-        fromOffset = context.earlierClosures.findCleanOffset(scan.closure().firstOffset());
+        fromOffset = scan.closure().firstOffset();
     }
 
     /** Returns the strongest link, and then the strongest of another field, which shows whether the first is unique. */
@@ -158,13 +159,14 @@ public final class LinkSearch {
                 observation.key.key.getBytes(StandardCharsets.UTF_8),
                 observation.field.getBytes(StandardCharsets.UTF_8),
                 ByteSlice.computeHash(serviceHash, observation.key.key));
+        long startOffset = new FoldStarts(context.earlierClosures, loader).findStartOffset(name, fromOffset);
         LongArrayList offsets = new LongArrayList();
-        reader.findOffsets(Index.FIELD, name.fieldTerm, true, fromOffset, observation.offset, maxCount + 1, offsets);
+        reader.findOffsets(Index.FIELD, name.fieldTerm, true, startOffset, observation.offset, maxCount + 1, offsets);
         if (offsets.size() > maxCount) {
             return isAdd ? Evidence.ADD_APPLIES : Evidence.UNDECIDED;
         }
         remainingRecordCount -= offsets.size();
-        FoldState state = new FoldState();
+        FoldState state = context.earlierClosures.createInitialState(startOffset, name.field);
         for (int index = 0; index < offsets.size(); index++) {
             EventBlock record = loadRecord(name, offsets.getLong(index));
             record.applyStep(0, record.size(), state);

@@ -72,8 +72,7 @@ public final class ExposedQueries {
      */
     public static boolean find(
             ClosureScan scan, Consumer<Set<Integer>> flushShards, Consumer<ScanTasks.Results<QueryRead>> visitor) {
-        return scan.closure().firstOffset() >= scan.history().getStartOffset()
-                && new ExposedQueries(scan, visitor).scanBatches(flushShards);
+        return scan.isReplayable() && new ExposedQueries(scan, visitor).scanBatches(flushShards);
     }
 
     /** Visits the attempts before the closure's epoch that reached no client, and whose root call was in this group. */

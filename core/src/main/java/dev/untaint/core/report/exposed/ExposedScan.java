@@ -29,7 +29,7 @@ public final class ExposedScan {
     public void run() {
         boolean complete = ExposedQueries.find(scan, this::flushAndReportGaps, this::writeReads);
         String groupName = "log group " + group;
-        if (scan.closure().firstOffset() < scan.history().getStartOffset()) {
+        if (!scan.isReplayable()) {
             output.addBlock(new ReportBlock.Gap("query records have expired in " + groupName));
         } else if (!complete) {
             output.addBlock(new ReportBlock.Gap("a shard of " + groupName + " dropped query records"));

@@ -52,4 +52,9 @@ public record ClosureScan(
             visitor.visit(steps.getOffset(), topology.getShard(steps.getShardId()), step);
         }
     }
+
+    /** Returns whether the history still has all that the folds of the closure need. */
+    public boolean isReplayable() {
+        return Closure.findRequiredOffset(earlierClosures, closure.firstOffset()) >= history.getStartOffset();
+    }
 }

@@ -38,7 +38,7 @@ public final class FieldReplay implements AutoCloseable {
             lastKeyTerm = name.keyTerm;
             loader.clearLargeRecords();
         }
-        FoldState state = new FoldState();
+        FoldState state = context.earlierClosures.createInitialState(fromOffset, name.field);
         for (long nextOffset = fromOffset; nextOffset < toOffset; ) {
             nextOffset = loader.findOffsets(name, nextOffset, toOffset, PAGE_RECORDS, offsets);
             for (int index = 0; index < offsets.size(); index++) {

@@ -66,7 +66,7 @@ public record GroupClosure(
 
     /** Returns whether the history still has every write of the members, which a replay needs. */
     public boolean isReplayable() {
-        return closure.firstOffset() >= history.getStartOffset();
+        return Closure.findRequiredOffset(earlierClosures, closure.firstOffset()) >= history.getStartOffset();
     }
 
     public ClosureScan createScan(ScanTasks tasks, ReportMemory memory) {

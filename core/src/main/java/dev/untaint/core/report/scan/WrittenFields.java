@@ -11,6 +11,8 @@ import dev.untaint.core.trace.collection.NameTable;
 import dev.untaint.core.trace.field.FieldTable;
 import dev.untaint.core.trace.field.MemberWrites;
 import dev.untaint.core.trace.field.Partitions;
+import dev.untaint.core.trace.read.EventLoader;
+import dev.untaint.core.trace.read.FoldStarts;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
@@ -109,6 +111,8 @@ public final class WrittenFields {
     }
 
     private final class TableWriter implements MemberWrites.Visitor {
+        private final EventLoader loader = new EventLoader(context);
+        private final FoldStarts foldStarts = new FoldStarts(context.earlierClosures, loader);
         private final FieldTable table;
         private final ReportMemory.Allocation allocation;
 
@@ -119,6 +123,8 @@ public final class WrittenFields {
 
         synchronized void addWrites(MemberWrites writes) {
             writes.drain(this);
+            loader.clearLargeRecords();
+            loader.reader.clearCache();
             allocation.growTo(table.getAllocatedBytes());
         }
 
@@ -131,10 +137,14 @@ public final class WrittenFields {
         public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
             int row = table.findOrAddField(keyRow, fieldTerm, field);
             long startOffset = table.get(row, FieldTable.Column.START_OFFSET);
-            table.set(
-                    row,
-                    FieldTable.Column.START_OFFSET,
-                    Math.min(startOffset, context.earlierClosures.findCleanOffset(offset)));
+            if (offset < startOffset) {
+                table.set(
+                        row,
+                        FieldTable.Column.START_OFFSET,
+                        offset < context.earlierClosures.getEndOffset()
+                                ? foldStarts.findStartOffset(table.getName(row), offset)
+                                : offset);
+            }
         }
     }
 }

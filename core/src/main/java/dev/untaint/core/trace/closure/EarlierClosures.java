@@ -2,18 +2,36 @@ package dev.untaint.core.trace.closure;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.collection.PageAllocator;
 import dev.untaint.core.trace.collection.RequestSet;
+import dev.untaint.core.trace.fold.FoldState;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the committed repair that has undone a request. Thread-safe. */
 public final class EarlierClosures {
+    private record BaseKey(int epoch, long serviceHash, String key, String field) {}
+
+    private record FoldStart(long offset, String field) {}
+
+    private final Map<BaseKey, FieldBase> bases = new HashMap<>();
+    private final Map<FoldStart, FieldBase> basesByStart = new ConcurrentHashMap<>();
     private final List<Closure> closures;
     private final List<Lookup> lookups;
 
     EarlierClosures(List<Closure> closures, PageAllocator allocator) {
+        for (Closure closure : closures) {
+            for (FieldBase base : Objects.requireNonNullElse(closure.bases(), List.<FieldBase>of())) {
+                bases.put(new BaseKey(closure.epoch(), base.serviceHash(), base.key(), base.field()), base);
+            }
+        }
         this.closures = List.copyOf(closures);
         this.lookups =
                 closures.stream().map(closure -> new Lookup(closure, allocator)).toList();
@@ -36,8 +54,29 @@ public final class EarlierClosures {
         return closures.isEmpty() ? 0 : closures.getLast().endOffset();
     }
 
-    public long findCleanOffset(long offset) {
-        return closures.isEmpty() ? offset : Closure.findCleanOffset(closures, offset);
+    /** See {@link Closure#findFirstOverlap}. */
+    public long findFirstOverlap(long offset) {
+        return offset >= getEndOffset() ? offset : Closure.findFirstOverlap(closures, offset);
+    }
+
+    public boolean hasBases(int epoch) {
+        return closures.stream().anyMatch(closure -> closure.epoch() == epoch && closure.bases() != null);
+    }
+
+    /** Notes that the closure of {@code epoch} has its first write of a field at {@code offset}. */
+    public void addFoldStart(int epoch, long serviceHash, String key, String field, long offset) {
+        FieldBase base = bases.get(new BaseKey(epoch, serviceHash, key, field));
+        if (base != null) {
+            basesByStart.put(new FoldStart(offset, field), base);
+        }
+    }
+
+    /** Returns the state in which a fold starts at {@code offset}. {@code field} is UTF-8. */
+    public FoldState createInitialState(long offset, byte[] field) {
+        FieldBase base = basesByStart.isEmpty()
+                ? null
+                : basesByStart.get(new FoldStart(offset, new String(field, StandardCharsets.UTF_8)));
+        return base == null ? new FoldState() : FoldState.createUntainted(base.recorded(), base.clean());
     }
 
     public long getAllocatedBytes() {

@@ -1,9 +1,11 @@
 package dev.untaint.core.trace.closure;
 
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one bounded call of the tracer.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param shardsWithWork shards that have a compensation or a member's effect
  * @param evaluatingShards shards with a compensation of which only they can tell whether it can be applied
  * @param firstOffset the offset of the first write of a member, or {@link Long#MAX_VALUE}
+ * @param bases those of the closure, if the tracer is idle and they can be saved
  * @param refusal why the repair is impossible, for the administrator; else empty
  * @param provisionalRefusal why the repair is impossible unless another group sends a further batch; else empty
  */
@@ -28,6 +31,7 @@ public record TraceOutput(
         List<Integer> shardsWithWork,
         List<Integer> evaluatingShards,
         long firstOffset,
+        @Nullable List<FieldBase> bases,
         TraceCounts counts,
         String refusal,
         String provisionalRefusal) {
@@ -45,6 +49,7 @@ public record TraceOutput(
                 List.of(),
                 List.of(),
                 Long.MAX_VALUE,
+                null,
                 TraceCounts.ZERO,
                 refusal,
                 "");

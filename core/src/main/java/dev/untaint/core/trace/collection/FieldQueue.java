@@ -40,6 +40,11 @@ public final class FieldQueue {
         return size == 0 ? EMPTY : getOffset(0);
     }
 
+    /** Requires a field. */
+    public int getFirstRow() {
+        return getRow(0);
+    }
+
     /** Removes the field with the first offset, and returns its row. */
     public int removeFirst() {
         int row = getRow(0);

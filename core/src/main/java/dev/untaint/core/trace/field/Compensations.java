@@ -128,13 +128,13 @@ public final class Compensations {
 
     /** Takes the result of a counter that has no gap. */
     void update(int row, Counter counter) {
-        Value clean = counter.findCleanValue();
-        if (clean == null) {
+        FoldState state = counter.fold();
+        if (!state.isDirty()) {
             markClean(row);
             return;
         }
         boolean changed = markDirty(row, counter.summary.lastShardId);
-        if (storeEncoding(row, counter.summary.lastWritePosition, clean, List.of(), 0) || changed) {
+        if (storeEncoding(row, counter.summary.lastWritePosition, state.getClean(), List.of(), 0) || changed) {
             enqueue(row);
         }
     }

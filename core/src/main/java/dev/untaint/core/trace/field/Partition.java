@@ -5,6 +5,7 @@ import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.collection.NameTable;
 import dev.untaint.core.trace.field.FieldTable.Column;
 import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.read.FoldStarts;
 import dev.untaint.core.trace.read.KeyScans;
 import dev.untaint.core.trace.read.LargeRecordCache;
 import dev.untaint.core.trace.read.TimelinePrefetch;
@@ -37,11 +38,13 @@ public final class Partition implements MemberWrites.Visitor {
     public final Fold fold;
     public final Compensations compensations;
     final Counters counters;
+    final FieldBases bases;
     /** Retained timelines that the last phase suspended before a large gap. */
     final List<Timeline> unloadedTimelines = new ArrayList<>();
 
     private final TraceContext context;
     private final FieldQueue queue;
+    private final FoldStarts foldStarts;
     private final Int2ObjectOpenHashMap<Timeline> timelines = new Int2ObjectOpenHashMap<>();
     /** By key row: the first get_all in the tail that has not been compared with the key's dirty fields. */
     private final Int2LongLinkedOpenHashMap uncheckedScans = new Int2LongLinkedOpenHashMap();
@@ -60,6 +63,8 @@ public final class Partition implements MemberWrites.Visitor {
         queue = new FieldQueue(context.allocator);
         fold = new Fold(context);
         compensations = new Compensations(table, queue, timelines, context.allocator);
+        bases = new FieldBases(context, table, fold.loader);
+        foldStarts = new FoldStarts(context.earlierClosures, fold.loader);
         counters = new Counters(context, table, queue, fold, compensations);
     }
 
@@ -104,7 +109,13 @@ public final class Partition implements MemberWrites.Visitor {
     public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
         int fieldCount = table.getFieldCount();
         int row = table.findOrAddField(keyRow, fieldTerm, field);
-        long cleanOffset = context.earlierClosures.findCleanOffset(offset);
+        long cleanOffset = offset;
+        if (offset < context.earlierClosures.getEndOffset()) {
+            bases.addWrite(row, offset);
+            if (offset < table.get(row, Column.START_OFFSET)) {
+                cleanOffset = foldStarts.findStartOffset(table.getName(row), offset);
+            }
+        }
         if (cleanOffset < table.get(row, Column.START_OFFSET)) {
             table.set(row, Column.START_OFFSET, cleanOffset);
             extendedRows.add(row);
@@ -222,7 +233,7 @@ public final class Partition implements MemberWrites.Visitor {
         Timeline timeline = timelines.get(row);
         boolean isRetained = timeline != null;
         if (timeline == null) {
-            timeline = new Timeline(table.getName(row), table.get(row, Column.START_OFFSET));
+            timeline = new Timeline(table.getName(row), context.earlierClosures, table.get(row, Column.START_OFFSET));
         }
         timelineBytes -= timeline.getAllocatedBytes();
         int keyRow = table.getKeyRow(row);

@@ -1,6 +1,7 @@
 package dev.untaint.core.trace.field;
 
 import dev.untaint.core.history.CounterSummary;
+import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.closure.TracePhase;
 import dev.untaint.core.trace.closure.Workers;
@@ -136,6 +137,35 @@ public final class Partitions {
             window = Math.min(2 * window + 1, MAX_WINDOW);
         }
         return lastSweepWork;
+    }
+
+    public boolean hasOutdatedBases() {
+        return !context.job.earlierClosures().isEmpty()
+                && partitions.stream().anyMatch(partition -> partition.bases.hasWork());
+    }
+
+    /** Returns the work done. */
+    public long updateBases() {
+        workers.runTasks(
+                partitions.size(),
+                Long.MAX_VALUE,
+                index -> partitions.get(index).bases.advance(getTaskWork(partitions.size())));
+        return MAX_TASK_WORK;
+    }
+
+    /** Returns the bases for the closure, or null if it cannot have them. */
+    public @Nullable List<FieldBase> listBases() {
+        List<FieldBase> all = new ArrayList<>();
+        for (Partition partition : partitions) {
+            var bases = partition.bases.findAll();
+            if (bases == null) {
+                return null;
+            }
+            if (!bases.isEmpty()) {
+                all.addAll(bases);
+            }
+        }
+        return all;
     }
 
     /** Frees most events of the retained timelines. A block that changes later is read from the history again. */

@@ -2,6 +2,7 @@ package dev.untaint.core.trace.field;
 
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.trace.closure.EarlierClosures;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.FoldState;
 import dev.untaint.core.trace.read.EventLoader;
@@ -28,11 +29,13 @@ final class Timeline {
     /** The last fold used up its phase. If the timeline were dropped, the next fold might get no further. */
     boolean isLoading;
 
+    private final EarlierClosures earlierClosures;
     private long startOffset;
     private long recordCount;
     private long allocatedBytes;
 
-    Timeline(FieldName name, long startOffset) {
+    Timeline(FieldName name, EarlierClosures earlierClosures, long startOffset) {
+        this.earlierClosures = earlierClosures;
         this.name = name;
         this.startOffset = startOffset;
     }
@@ -88,7 +91,9 @@ final class Timeline {
 
     /** Returns the state at {@link #getResumeOffset}, which the caller must not change. */
     FoldState getResumeState() {
-        return resumeIndex == 0 ? new FoldState() : Objects.requireNonNull(blocks.get(resumeIndex - 1).exit);
+        return resumeIndex == 0
+                ? earlierClosures.createInitialState(startOffset, name.field)
+                : Objects.requireNonNull(blocks.get(resumeIndex - 1).exit);
     }
 
     /** Returns where the gap after the resume offset ends. If there is none, that is the resume offset. */

@@ -51,14 +51,11 @@ public final class BlockSummary {
                         || (minRestoredEntry <= value && value <= maxRestoredEntry))) {
             return null;
         }
-        if (requiresInteger) {
-            if (!(clean instanceof Value.Int(long value)) || value < minEntry || value > maxEntry) {
-                return null;
-            }
-            clean = new Value.Int(value + deltaSum);
+        if (requiresInteger && (!(clean instanceof Value.Int(long value)) || value < minEntry || value > maxEntry)) {
+            return null;
         }
         FoldState exit = entry.copy();
-        exit.skipBlock(previousExit, clean, cause, skippedEpoch);
+        exit.skipBlock(previousExit, deltaSum, cause, skippedEpoch);
         return exit;
     }
 

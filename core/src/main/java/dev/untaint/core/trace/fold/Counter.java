@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A field that has only adds and at_leasts since its first tainted write, in constant memory and without a fold.
@@ -145,12 +144,14 @@ public final class Counter {
         }
     }
 
-    /** Returns the clean value at the end, or null if it is the real one. There must be no gap. */
-    public @Nullable Value findCleanValue() {
-        if (summary.wasAbsent && summary.addCount == removedCount) {
-            return Value.ABSENT;
-        }
+    /** Folds one add for the survivors, and one for the members. There must be no gap. The cause is meaningless. */
+    public FoldState fold() {
         long removedSum = removedIncrease - removedDecrease;
-        return removedSum == 0 ? null : new Value.Int(summary.lastValue - removedSum);
+        FoldState state = FoldState.createUntainted(Value.ABSENT, Value.ABSENT);
+        if (!summary.wasAbsent || summary.addCount > removedCount) {
+            state.add(summary.lastValue - removedSum);
+        }
+        state.skipAdd(Long.MAX_VALUE, FoldState.CURRENT_EPOCH, removedSum);
+        return state;
     }
 }

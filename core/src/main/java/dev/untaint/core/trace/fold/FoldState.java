@@ -5,7 +5,7 @@ import dev.untaint.core.record.Value;
 
 /**
  * The real and the clean value of a field at one point of its history. The clean value leaves out the writes of members
- * and of earlier closures. Not thread-safe.
+ * and of earlier closures. No other class computes it: summaries and counters only combine adds. Not thread-safe.
  */
 public final class FoldState {
     /** The removal epoch of a request that no repair removes. */
@@ -28,6 +28,14 @@ public final class FoldState {
     private long cause;
     /** The latest removal epoch among the writes skipped since the last surviving put. */
     private int skippedEpoch;
+
+    /** Returns the state of a field that only earlier closures have changed from {@code clean} to {@code real}. */
+    public static FoldState createUntainted(Value real, Value clean) {
+        FoldState state = new FoldState();
+        state.initialize(clean);
+        state.real = real;
+        return state;
+    }
 
     public FoldState copy() {
         FoldState copy = new FoldState();
@@ -164,10 +172,10 @@ public final class FoldState {
     }
 
     /** Moves over a summarized block. What does not depend on the members is taken from its {@code previousExit}. */
-    void skipBlock(FoldState previousExit, Value cleanAfter, long lastMemberId, int maxRemovalEpoch) {
+    void skipBlock(FoldState previousExit, long survivingSum, long lastMemberId, int maxRemovalEpoch) {
         real = previousExit.real;
         current = previousExit.current;
-        clean = cleanAfter;
+        clean = survivingSum == 0 ? clean : addIfApplicable(clean, survivingSum);
         recordSkip(lastMemberId, maxRemovalEpoch);
     }
 

@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 
 /** Identifies a field and its key, and holds their index terms. Names are UTF-8. */
 public final class FieldName {
-    final long serviceHash;
+    public final long serviceHash;
     public final byte[] key;
     public final byte[] field;
     public final long keyTerm;
