@@ -52,6 +52,10 @@ final class Access {
         return integerBefore == FieldColumn.ABSENT ? stringBefore : (Object) integerBefore;
     }
 
+    boolean isOnField(String name) {
+        return column.name.equals(name);
+    }
+
     boolean isAtLeastOperand() {
         return getIntegerOrZero() >= operand;
     }

@@ -1,17 +1,17 @@
 package dev.untaint.benchmarks.generation;
 
-import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.HandlerRef;
 import dev.untaint.benchmarks.workload.UserRequest;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.examples.tamberlo.Gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One user request with its descendants, which run atomically at the time of its slot. A speculative execution reads
@@ -33,6 +33,8 @@ final class Execution {
     private final List<Runnable> children = new ArrayList<>();
     private boolean abandoned;
     private int idCount;
+    private int stepCount;
+    private long firstTimestamp;
 
     Execution(
             Map<String, ServiceState> services,
@@ -50,7 +52,11 @@ final class Execution {
     Execution run() {
         long id = createId(getService(Gateway.NAME).getShardId(request.user()));
         var info = new RequestInfo(id, Ids.NONE, request.user(), TraceId.NONE);
-        runRequest(info, Gateway.NAME, request.kind().getHandlerName(), request.user(), request.body());
+        HandlerRef<?, ?> handler = getService(Gateway.NAME)
+                .getHandler(request.kind().getHandlerName())
+                .ref();
+        new GeneratorContext(this, info, null, new OutgoingCall<>(handler, request.user(), request.body()))
+                .runHandler();
         for (int index = 0; index < children.size(); index++) {
             children.get(index).run();
         }
@@ -93,20 +99,30 @@ final class Execution {
         children.add(child);
     }
 
-    Outcome runRequest(RequestInfo info, String service, String handler, String key, @Nullable Object input) {
-        try {
-            new GeneratorContext(this, info, null, getService(service), handler, key).runHandler(input);
-            return Outcome.OK;
-        } catch (HandlerFailedException _) {
-            return Outcome.HANDLER_FAILED; // A listing is sold out. As in a cluster, the steps so far stay.
-        }
-    }
-
     ServiceState getService(String name) {
         return Objects.requireNonNull(services.get(name), name);
     }
 
     long createId(int shardId) {
         return schedule.createId(slot, shardId, idCount++);
+    }
+
+    void countStep() {
+        stepCount++;
+    }
+
+    int getStepCount() {
+        return stepCount;
+    }
+
+    /** Gives the steps consecutive counters, from {@code minTimestamp} on, and returns the next free timestamp. */
+    long assignTimestamps(long minTimestamp) {
+        firstTimestamp = Math.max(minTimestamp, Timestamps.createFirst(schedule.getTimeMillis(slot)));
+        return getTimestamp(stepCount);
+    }
+
+    /** Returns the timestamp that the step after {@code ordinal} others would have on shard 0. */
+    long getTimestamp(int ordinal) {
+        return firstTimestamp + (long) ordinal * NodeIds.MAX_SHARDS;
     }
 }

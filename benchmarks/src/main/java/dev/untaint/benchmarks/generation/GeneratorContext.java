@@ -1,23 +1,22 @@
 package dev.untaint.benchmarks.generation;
 
+import dev.untaint.api.CallResult;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerDefinition;
+import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
-import dev.untaint.benchmarks.workload.SequentialCalls;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.runtime.json.StoredJson;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,59 +36,62 @@ import org.jspecify.annotations.Nullable;
 final class GeneratorContext implements CommandContext {
     private static final FieldColumn NO_FIELD = new FieldColumn("", false);
 
-    private final Execution execution;
-    private final RequestInfo request;
-    private final @Nullable GeneratorContext caller;
+    final Execution execution;
+    final RequestInfo request;
+    final @Nullable GeneratorContext caller;
+    final OutgoingCall<?> call;
+
+    /** The calls that this one and its callees have made before the current step. */
+    int subtreeCallCount;
+
+    /** Whether this call or a callee has written, sent or emitted. */
+    boolean hasOutputs;
+
     private final int callIndex;
     private final ServiceState service;
-    private final String handler;
-    private final String key;
     private final KeySpace fields;
     private final int keyNumber;
 
-    /** The accesses of the current step, or null if the shard's records are not needed. */
-    private @Nullable List<Access> stepAccesses;
+    /** Null if the shard's records are not needed. */
+    private final @Nullable CallRecorder recorder;
 
-    private byte @Nullable [] unrecordedInput;
     private int callCount;
 
     GeneratorContext(
-            Execution execution,
-            RequestInfo request,
-            @Nullable GeneratorContext caller,
-            ServiceState service,
-            String handler,
-            String key) {
+            Execution execution, RequestInfo request, @Nullable GeneratorContext caller, OutgoingCall<?> call) {
         this.execution = execution;
         this.request = request;
         this.caller = caller;
-        this.service = service;
-        this.handler = handler;
-        this.key = key;
+        this.call = call;
+        service = execution.getService(call.target.service());
         callIndex = caller == null ? 0 : caller.callCount++;
-        fields = service.getKeySpace(key);
-        stepAccesses = service.isRecorded(key) ? new ArrayList<>() : null;
-        boolean stored = (stepAccesses != null || service.affectsOtherKeys(key)) && !KeySpace.isWrittenOnce(key);
-        keyNumber = stored ? KeySpace.parseNumber(key) : Access.NOT_STORED;
+        fields = service.getKeySpace(call.key);
+        boolean recorded = service.isRecorded(call.key);
+        boolean stored = (recorded || service.affectsOtherKeys(call.key)) && !KeySpace.isWrittenOnce(call.key);
+        keyNumber = stored ? KeySpace.parseNumber(call.key) : Access.NOT_STORED;
+        recorder = recorded ? new CallRecorder(this) : null;
     }
 
-    @Nullable Object runHandler(@Nullable Object input) {
-        if (stepAccesses != null && caller == null) {
-            unrecordedInput = JsonCodec.encode(input);
-        }
-        Outcome outcome = Outcome.HANDLER_FAILED;
+    /** Gives {@link #call} its result. */
+    void runHandler() {
         try {
-            Object output = invoke(service.getHandler(handler), input);
-            outcome = Outcome.OK;
-            return output;
-        } finally {
-            endStep(caller == null ? outcome : null);
+            call.output = invoke(service.getHandler(call.target.name()), call.input);
+        } catch (HandlerFailedException failure) {
+            call.failure = failure; // A listing is sold out. As in a cluster, the steps so far stay.
         }
+        if (recorder != null) {
+            recorder.finish();
+        }
+        execution.countStep();
+    }
+
+    int getShardId() {
+        return service.getShardId(call.key);
     }
 
     @Override
     public String key() {
-        return key;
+        return call.key;
     }
 
     @Override
@@ -167,7 +169,7 @@ final class GeneratorContext implements CommandContext {
         T before = field.type().javaType().cast(access.getValue());
         T after = operation.body().apply(before, argument);
         access.operand = (Long) Objects.requireNonNull(after);
-        if (stepAccesses != null) {
+        if (recorder != null) {
             access.fixedOp = new Op.Apply(
                     field.name(),
                     Access.encode(before),
@@ -180,19 +182,16 @@ final class GeneratorContext implements CommandContext {
 
     @Override
     public <I> String send(CommandRef<I, ?> target, String targetKey, I input, Duration delay) {
-        int shardId = service.getShardId(key);
+        int shardId = getShardId();
         RequestInfo child = request.createChild(execution.createId(shardId));
-        addOp(() -> new Op.Send(
-                child.id(),
-                target.service(),
-                targetKey,
-                target.name(),
-                StoredJson.encode(input, target.inputType()),
-                0));
+        var root = new OutgoingCall<>(target, targetKey, input);
+        addOp(() -> new Op.Send(child.id(), target.service(), targetKey, target.name(), root.encodeInput(), 0));
+        hasOutputs = true;
         execution.addChild(() -> {
-            Outcome outcome = execution.runRequest(child, target.service(), target.name(), targetKey, input);
-            if (stepAccesses != null) {
-                execution.drafts.add(new Draft.Complete(shardId, new StreamRecord.SendCompleted(child.id(), outcome)));
+            new GeneratorContext(execution, child, null, root).runHandler();
+            if (recorder != null) {
+                execution.drafts.add(
+                        new Draft.Complete(shardId, new StreamRecord.SendCompleted(child.id(), root.getOutcome())));
             }
         });
         return Ids.formatRequestId(child.id());
@@ -200,8 +199,9 @@ final class GeneratorContext implements CommandContext {
 
     @Override
     public <P> String emit(EffectType<P> type, P payload, Duration delay) {
-        long effectId = execution.createId(service.getShardId(key));
+        long effectId = execution.createId(getShardId());
         addOp(() -> new Op.Emit(effectId, type.name(), StoredJson.encode(payload, type.payloadType()), 0));
+        hasOutputs = true;
         return Ids.formatEffectId(effectId);
     }
 
@@ -222,7 +222,7 @@ final class GeneratorContext implements CommandContext {
 
     @Override
     public ParallelCalls parallel() {
-        return new SequentialCalls(this::runCall);
+        return new PendingCalls();
     }
 
     @Override
@@ -236,7 +236,7 @@ final class GeneratorContext implements CommandContext {
     }
 
     @Override
-    public <T> T callOverHttp(HttpCall<T> call) {
+    public <T> T callOverHttp(HttpCall<T> httpCall) {
         throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
     }
 
@@ -253,25 +253,29 @@ final class GeneratorContext implements CommandContext {
                 : ((HandlerDefinition.Command<I, ?>) definition).handler().handle(this, typedInput);
     }
 
-    @SuppressWarnings("NullAway") // A Void output is null.
     private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
-        endStep(null);
-        var callee = new GeneratorContext(
-                execution, request, this, execution.getService(target.service()), target.name(), targetKey);
-        return target.outputType().cast(callee.runHandler(input));
+        var outgoing = new OutgoingCall<>(target, targetKey, input);
+        runCalls(List.of(outgoing));
+        return outgoing.get();
     }
 
-    private void endStep(@Nullable Outcome outcome) {
-        if (stepAccesses == null || (stepAccesses.isEmpty() && unrecordedInput == null && outcome == null)) {
-            return;
+    private void runCalls(List<OutgoingCall<?>> calls) {
+        if (recorder != null) {
+            recorder.suspend(calls);
         }
-        execution.drafts.add(new Draft.Step(
-                service.getShardId(key), request, getCallPath(), key, handler, stepAccesses, unrecordedInput, outcome));
-        stepAccesses = new ArrayList<>();
-        unrecordedInput = null;
+        execution.countStep();
+        for (int index = 0; index < calls.size(); index++) {
+            var callee = new GeneratorContext(execution, request, this, calls.get(index));
+            callee.runHandler();
+            subtreeCallCount += 1 + callee.subtreeCallCount;
+            hasOutputs |= callee.hasOutputs;
+        }
+        if (recorder != null) {
+            recorder.resume(calls);
+        }
     }
 
-    private String getCallPath() {
+    String getCallPath() {
         if (caller == null) {
             return "";
         }
@@ -279,6 +283,7 @@ final class GeneratorContext implements CommandContext {
     }
 
     private Access createAccess(Access.Kind kind, Field<?> field) {
+        hasOutputs |= kind != Access.Kind.GET && kind != Access.Kind.AT_LEAST;
         return new Access(kind, fields.getColumn(field), keyNumber);
     }
 
@@ -286,16 +291,48 @@ final class GeneratorContext implements CommandContext {
         if (keyNumber != Access.NOT_STORED) {
             execution.addAccess(access);
         }
-        if (stepAccesses != null) {
-            stepAccesses.add(access);
+        if (recorder != null) {
+            recorder.addAccess(access);
         }
     }
 
     private void addOp(Supplier<Op> op) {
-        if (stepAccesses != null) {
+        if (recorder != null) {
             var access = new Access(Access.Kind.OTHER, NO_FIELD, Access.NOT_STORED);
             access.fixedOp = op.get();
-            stepAccesses.add(access);
+            recorder.addAccess(access);
+        }
+    }
+
+    /** Parallel calls run one after another. */
+    private final class PendingCalls implements ParallelCalls {
+        private final List<OutgoingCall<?>> calls = new ArrayList<>();
+
+        @Override
+        public <I, O> CallResult<O> add(CommandRef<I, O> target, String key, I input) {
+            return addCall(new OutgoingCall<>(target, key, input));
+        }
+
+        @Override
+        public <I, O> CallResult<O> add(QueryRef<I, O> target, String key, I input) {
+            return addCall(new OutgoingCall<>(target, key, input));
+        }
+
+        @Override
+        public <O> CallResult<O> add(QueryRef<Void, O> target, String key) {
+            return addCall(new OutgoingCall<>(target, key, null));
+        }
+
+        @Override
+        public void join() {
+            runCalls(calls);
+            calls.forEach(OutgoingCall::get);
+            calls.clear();
+        }
+
+        private <O> CallResult<O> addCall(OutgoingCall<O> outgoing) {
+            calls.add(outgoing);
+            return outgoing;
         }
     }
 }

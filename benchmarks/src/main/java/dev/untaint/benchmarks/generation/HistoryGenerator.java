@@ -8,6 +8,8 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -54,6 +56,7 @@ public final class HistoryGenerator {
     private final Int2ObjectMap<Partition> partitionsByShard = new Int2ObjectOpenHashMap<>();
     private final Map<String, ServiceState> services = new HashMap<>();
     private final ArrayDeque<CompletableFuture<?>> unwrittenBatches = new ArrayDeque<>();
+    private long nextTimestamp;
     private long reportNanos = System.nanoTime();
 
     /** The last record is dated {@code endMillis}. */
@@ -82,6 +85,10 @@ public final class HistoryGenerator {
         Topology topology = cluster.toTopology();
         for (Service service : new Tamberlo().services(cluster.applicationSettings())) {
             services.put(service.name(), new ServiceState(service, topology, partitionsByShard::containsKey));
+            topology.getShards().stream()
+                    .filter(shard ->
+                            shard.service().equals(service.name()) && partitionsByShard.containsKey(shard.id()))
+                    .forEach(shard -> addDeployment(shard.id(), service.version()));
         }
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             runCommands(0, schedule.getSetupCount(), executor);
@@ -100,10 +107,19 @@ public final class HistoryGenerator {
                 .toList();
     }
 
+    private void addDeployment(int shardId, String version) {
+        long timestamp = Timestamps.createFirst(schedule.getTimeMillis(0) - 1) + shardId;
+        partitionsByShard
+                .get(shardId)
+                .addDraft(new Draft.Complete(shardId, new StreamRecord.CodeDeployed(timestamp, version)));
+    }
+
     private void runCommands(long firstSlot, long endSlot, Executor executor) {
         runBatches(firstSlot, endSlot, executor, this::speculate, (executions, batchEnd) -> {
             for (Execution execution : executions) {
-                for (Draft draft : execution.commit().drafts) {
+                Execution committed = execution.commit();
+                nextTimestamp = committed.assignTimestamps(nextTimestamp);
+                for (Draft draft : committed.drafts) {
                     partitionsByShard.get(draft.shardId()).addDraft(draft);
                 }
             }

@@ -5,6 +5,8 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.QueryRead;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.store.JournalLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,16 +15,21 @@ import java.util.TreeMap;
 
 /**
  * Builds one shard's stream. It adds the records that a shard writes besides steps, at the same intervals: batches of
- * queries' reads, and the progress of child requests and effects. Owned by one thread at a time.
+ * queries' reads, reservations of timestamps, and the progress of child requests and effects. Owned by one thread at a
+ * time.
  */
 final class StreamBuilder {
     private static final int QUERY_BATCH_OPS = 8_192;
     private static final long QUERY_BATCH_MILLIS = 500;
     private static final long MARKER_EXPIRY_MILLIS = 1_000;
+    private static final long TIMESTAMP_RESERVATION_MILLIS = 1_000;
 
     private final int shardId;
     private final Map<Integer, LongArrayList> markersBySender = new TreeMap<>();
     private List<StreamRecord> records = new ArrayList<>();
+    private final List<byte[]> finishedCallKeys = new ArrayList<>();
+    private long lastTimestamp;
+    private long timestampLimitMillis;
     private long lastPosition;
     private long stepCount;
     private QueryReads.Builder reads = new QueryReads.Builder();
@@ -41,7 +48,10 @@ final class StreamBuilder {
     void addDraft(Draft draft) {
         switch (draft) {
             case Draft.Complete complete -> addRecord(complete.record());
-            case Draft.Step step -> addStep(step.createRecord(lastPosition + 1));
+            case Draft.Step step -> {
+                reserveTimestamp(step.getTimestamp());
+                addStep(step.createRecord(lastPosition + 1));
+            }
         }
     }
 
@@ -67,12 +77,24 @@ final class StreamBuilder {
         }
         if (last || timeMillis >= markerExpiryMillis) {
             markerExpiryMillis = timeMillis + MARKER_EXPIRY_MILLIS;
+            if (!finishedCallKeys.isEmpty()) {
+                addRecord(new StreamRecord.EntriesDeleted(List.copyOf(finishedCallKeys), lastTimestamp));
+                finishedCallKeys.clear();
+            }
             markersBySender.forEach(
                     (sender, childIds) -> expireMarkers(sender, childIds, last ? timeMillis + 1 : timeMillis));
         }
         if (!records.isEmpty()) {
             appends.add(sink.prepareAppend(shardId, lastPosition - records.size() + 1, records, timeMillis));
             records = new ArrayList<>();
+        }
+    }
+
+    private void reserveTimestamp(long timestamp) {
+        lastTimestamp = timestamp;
+        if (Timestamps.getTimeMillis(timestamp) >= timestampLimitMillis) {
+            timestampLimitMillis = Timestamps.getTimeMillis(timestamp) + TIMESTAMP_RESERVATION_MILLIS;
+            addRecord(new StreamRecord.TimestampsReserved(timestampLimitMillis));
         }
     }
 
@@ -84,6 +106,9 @@ final class StreamBuilder {
                 addRecord(new StreamRecord.EffectAttempted(emit.effectId()));
                 addRecord(new StreamRecord.EffectExecuted(emit.effectId()));
             }
+        }
+        if (step.details().resumePoint() != null && step.details().callOutcome() != null && step.outcome() == null) {
+            finishedCallKeys.add(JournalLayout.createCallKey(step.request().id(), step.callPath()));
         }
         if (step.outcome() != null && step.request().parentId() != Ids.NONE) {
             long childId = step.request().id();

@@ -18,8 +18,11 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.QueryReads;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.examples.tamberlo.Audit;
 import dev.untaint.examples.tamberlo.Gateway;
 import dev.untaint.examples.tamberlo.Ledger;
@@ -194,7 +197,9 @@ class HistoryGeneratorTest {
                         QueryReads.decode(batch.compressedReads()).stream()
                                 .filter(read -> !read.principal().equals(Audit.PRINCIPAL))
                                 .map(read -> "read " + read.principal() + " " + read.key() + " " + read.ops());
-                    case StreamRecord.MarkersExpired _ -> Stream.<String>empty();
+                    case StreamRecord.MarkersExpired _,
+                            StreamRecord.EntriesDeleted _,
+                            StreamRecord.TimestampsReserved _ -> Stream.<String>empty();
                     default -> Stream.of(record.getClass().getSimpleName());
                 })
                 .sorted()
@@ -211,11 +216,32 @@ class HistoryGeneratorTest {
                         step.input() != null,
                         step.childDueMillis() != 0,
                         step.outcome(),
+                        step.timestamp() != Timestamps.NONE,
+                        describeDetails(step.details()),
                         step.ops().stream()
                                 .map(op -> op.getClass().getSimpleName()
                                         + (op instanceof Op.FieldOp field ? " " + field.field() : ""))
                                 .toList())
                 .toString();
+    }
+
+    private static List<?> describeDetails(StepDetails details) {
+        return Arrays.asList(
+                details.stepIndex(),
+                details.calleeInput() != null,
+                details.suspensions().stream()
+                        .map(suspension -> suspension.replies().size())
+                        .toList(),
+                details.callOutcome(),
+                details.output() != null,
+                details.resumePoint() instanceof ResumePoint point
+                        ? List.of(
+                                point.owner().getClass(),
+                                point.recordIndex(),
+                                point.callCount(),
+                                point.mayHaveOutputs(),
+                                point.observedFields().size())
+                        : null);
     }
 
     private static long countStepBytes(Map<Integer, List<StreamRecord>> streams) {
