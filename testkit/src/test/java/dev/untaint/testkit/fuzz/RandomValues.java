@@ -4,6 +4,7 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.MemberBatch;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
@@ -97,6 +98,14 @@ public final class RandomValues {
                 LongStream.generate(() -> createLong(random))
                         .limit(random.nextInt(4))
                         .toArray();
+            case "MemberBatch" -> {
+                long[] ids = LongStream.of(createValue(long[].class, random))
+                        .sorted()
+                        .distinct()
+                        .toArray();
+                yield new MemberBatch(
+                        ids, LongStream.of(ids).map(_ -> createLong(random)).toArray());
+            }
             default -> throw new IllegalArgumentException("no generator for " + type);
         };
     }

@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 
 /** Speaks the protocol between nodes to one node of a test's cluster, with any certificate. Not thread-safe. */
@@ -95,12 +98,16 @@ final class TestPeer implements AutoCloseable {
 
     /** Skips messages of other types. */
     <T extends Message> T receiveMessage(Class<T> type) throws IOException {
-        while (true) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(READ_TIMEOUT_MILLIS);
+        Set<String> skippedTypes = new TreeSet<>();
+        while (System.nanoTime() < deadlineNanos) {
             Message message = receiveMessage();
             if (type.isInstance(message)) {
                 return type.cast(message);
             }
+            skippedTypes.add(message.getClass().getSimpleName());
         }
+        throw new IOException("received only " + skippedTypes + ", expected " + type.getSimpleName());
     }
 
     /** Returns once the receiver has handled every earlier message. Its messages until then are skipped. */
