@@ -266,6 +266,37 @@ declare namespace Api {
     calls_per_second: number;
     silent_shards: number;
   }
+  interface PlacedShard {
+    name: string;
+    owner: string | null;
+    serving: boolean;
+    standby: string | null;
+    standby_current: boolean;
+    moving_to: string | null;
+    calls_per_second: number;
+  }
+  interface ServiceProcess {
+    name: string;
+    service: string;
+    host: string;
+    state: string;
+    health: string;
+    served_shards: string[];
+    standby_shards: string[];
+  }
+  interface ShardMove {
+    time: string;
+    shard: string;
+    from: string | null;
+    to: string | null;
+    cause: string;
+  }
+  interface Placement {
+    failover_count: number;
+    processes: ServiceProcess[];
+    shards: PlacedShard[];
+    moves: ShardMove[];
+  }
   interface ClusterStatus {
     coordinator: string;
     pending_sends: number;

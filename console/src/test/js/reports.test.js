@@ -126,5 +126,11 @@ describe("the console's reports", () => {
     assert.equal(await operator.page.getByText("Copy the token now").count(), 0);
   });
 
+  it("shows which process serves each shard", async () => {
+    await operator.openPage("Placement");
+    const shards = operator.page.getByRole("region", { name: "Shards" });
+    await shards.getByRole("row", { name: /^ledger-0 serving ledger-0/ }).waitFor();
+  });
+
   it("had no script error", () => assert.deepEqual([...operator.problems, ...colleague.problems], []));
 });

@@ -2,7 +2,10 @@ package dev.untaint.cli;
 
 import static dev.untaint.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.untaint.client.AdminClient;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
@@ -12,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +101,46 @@ class ClusterCommandTest {
     }
 
     @Test
+    void addsAServiceThatSurvivesAKilledProcess() throws Exception {
+        startCluster().requireSuccess();
+        assertThat(runCommand("cluster", "add-service", "--dir", directory, "s1")
+                        .requireFailure())
+                .contains("has no service 's1'");
+        runCommand(
+                        "cluster",
+                        "add-service",
+                        "--dir",
+                        directory,
+                        "s1",
+                        "--app-setting=service_count=2",
+                        "--base-port",
+                        Ports.findFreeRange(4))
+                .requireSuccess();
+        LocalCluster cluster = LocalCluster.open(directory);
+        assertThat(incrementCounter(cluster, "s1", "user")).isEqualTo(1);
+        String home = cluster.getClusterFile().getServiceNodes().getLast().name();
+        try (AdminClient admin = new AdminClient(cluster.getClusterFile())) {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> admin.getPlacement().shards().getLast().standbyCurrent());
+            cluster.kill(home);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> "s1-0"
+                            .equals(admin.getPlacement().shards().getLast().owner()));
+        }
+
+        assertThat(incrementCounter(cluster, "s1", "user")).isEqualTo(2);
+        assertThat(runCommand("cluster", "status", "--dir", directory).requireSuccess())
+                .containsPattern("s1-1 +serving +s1-0")
+                .containsPattern("s1-1 +s1-1 +s1-0 +failover");
+        runCommand("cluster", "drain", "--dir", directory, home).requireSuccess();
+        assertThat(runCommand("cluster", "retire-service", "--dir", directory, "s1")
+                        .requireSuccess())
+                .containsPattern("s1-0 +0 +retired");
+        await().untilAsserted(() -> assertThatThrownBy(() -> incrementCounter(cluster, "s1", "user"))
+                .hasMessageContaining("service s1 is retired"));
+    }
+
+    @Test
     void refusesAPortInUseAndWritesNothing() throws Exception {
         try (ServerSocket occupant = new ServerSocket(basePort + 5, 1, InetAddress.getLoopbackAddress())) {
             assertThat(startCluster().requireFailure()).contains("port " + occupant.getLocalPort());
@@ -172,9 +216,14 @@ class ClusterCommandTest {
     }
 
     private static long incrementCounter(LocalCluster cluster, String principal) throws InterruptedException {
+        return incrementCounter(cluster, "s0", principal);
+    }
+
+    private static long incrementCounter(LocalCluster cluster, String service, String principal)
+            throws InterruptedException {
         List<?> ops = List.of(Map.of("op", "add", "field", "n", "delta", 1), Map.of("op", "get", "field", "n"));
         try (ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
-            return client.call(principal, "s0", "counter", "command", Map.of("ops", ops))
+            return client.call(principal, service, "counter", "command", Map.of("ops", ops))
                     .requireSuccess()
                     .body()
                     .at("/results/1")

@@ -3,7 +3,9 @@ package dev.untaint.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ConfigJson;
 import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -236,6 +238,27 @@ public final class AdminClient implements AutoCloseable {
         return toLayout(post(
                 "/v1/layout/shards",
                 sourceName == null ? Map.of("node", nodeName) : Map.of("node", nodeName, "source", sourceName)));
+    }
+
+    /** Starts to add a service with one shard for each of {@code nodes}. */
+    public Layout addService(List<ServiceNodeConfig> nodes) throws InterruptedException {
+        return toLayout(post(
+                "/v1/layout/services",
+                Map.of("nodes", nodes.stream().map(ConfigJson::toObject).toList())));
+    }
+
+    /** A retired service takes no new calls or child requests. */
+    public Layout setServiceRetired(String service, boolean retired) throws InterruptedException {
+        return toLayout(post("/v1/layout/retirements", Map.of("service", service, "retired", retired)));
+    }
+
+    public Placement getPlacement() throws InterruptedException {
+        return Json.MAPPER.treeToValue(get("/v1/placement"), Placement.class);
+    }
+
+    /** {@code state} is active, draining or removed. */
+    public void setProcessState(String name, String state) throws InterruptedException {
+        post("/v1/placement/processes/" + UrlPaths.encodeSegment(name), Map.of("state", state));
     }
 
     public Layout cancelLayoutChange() throws InterruptedException {

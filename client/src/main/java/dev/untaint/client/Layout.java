@@ -22,7 +22,7 @@ public record Layout(
         @Nullable Change change) {
     /** {@code keyShare} is the expected fraction of the service's keys. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-    public record Shard(String node, String service, int shardId, int logGroup, double keyShare) {}
+    public record Shard(String node, String service, int shardId, int logGroup, double keyShare, boolean retired) {}
 
     /** {@code waitingFor} names what the change needs next, or is empty. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)

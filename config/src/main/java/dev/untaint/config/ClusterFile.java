@@ -58,6 +58,13 @@ public record ClusterFile(
                         .toList());
     }
 
+    /** Returns this file with further or changed settings for the application. */
+    public ClusterFile withApplicationSettings(Map<String, String> overrides) {
+        Map<String, String> merged = new TreeMap<>(applicationSettings);
+        merged.putAll(overrides);
+        return new ClusterFile(clusterId, application, merged, settings, adminTokenFile, nodes, addedNodes);
+    }
+
     ClusterFile withNodes(List<NodeConfig> newNodes, List<String> newAddedNodes) {
         return new ClusterFile(
                 clusterId, application, applicationSettings, settings, adminTokenFile, newNodes, newAddedNodes);
@@ -83,6 +90,18 @@ public record ClusterFile(
         ObjectNode root = ConfigJson.MAPPER.createObjectNode().put("format_version", FORMAT_VERSION);
         root.putPOJO("admin_urls", getAdminUrls());
         ConfigJson.write(file, root.setAll(ConfigJson.toObject(this)));
+    }
+
+    /** Returns the content for {@link #fromJson}. */
+    public String toJson() {
+        return ConfigJson.toObject(this).toString();
+    }
+
+    /** Reads the content of another host's file, with {@code settingOverrides} for this host. */
+    public static ClusterFile fromJson(String json, Map<String, String> settingOverrides) {
+        ObjectNode root = Settings.addDefaults(ConfigJson.MAPPER.readValue(json, ObjectNode.class));
+        settingOverrides.forEach(root.withObjectProperty("settings")::put);
+        return ConfigJson.convert(root, ClusterFile.class);
     }
 
     /** Returns what two nodes must have in common to talk to each other. */
@@ -157,6 +176,10 @@ public record ClusterFile(
 
     public ServiceNodeConfig getServiceNode(String name) {
         return getNode(name, ServiceNodeConfig.class, "service node");
+    }
+
+    public ServiceProcessConfig getServiceProcess(String name) {
+        return getNode(name, ServiceProcessConfig.class, "service node");
     }
 
     public LogNodeConfig getLogNode(String name) {

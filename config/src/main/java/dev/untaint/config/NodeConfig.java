@@ -17,9 +17,16 @@ import java.util.List;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = LogNodeConfig.class, name = "log"),
     @JsonSubTypes.Type(value = SpareNodeConfig.class, name = "spare"),
+    @JsonSubTypes.Type(value = JoinedNodeConfig.class, name = "joined"),
     @JsonSubTypes.Type(value = ServiceNodeConfig.class, name = "service")
 })
-public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, ServiceNodeConfig {
+public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, ServiceProcessConfig {
+    /** Throws {@link InvalidConfigException} unless a node may have {@code name}. */
+    static void requireValidName(String name) {
+        InvalidConfigException.require(
+                NodeValidator.NAME.matcher(name).matches(), "node name '%s' must match %s", name, NodeValidator.NAME);
+    }
+
     String name();
 
     /** The address that the node binds, and that its peers connect to. */

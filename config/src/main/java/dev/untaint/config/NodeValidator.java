@@ -57,12 +57,18 @@ final class NodeValidator {
             switch (node) {
                 case LogNodeConfig logNode -> validator.validateLogNode(logNode);
                 case SpareNodeConfig _ -> {}
+                case JoinedNodeConfig joined ->
+                    require(
+                            NodeIds.isJoinedNode(joined.nodeId()),
+                            "node %s: node_id %d is not that of a joined process",
+                            node.name(),
+                            joined.nodeId());
                 case ServiceNodeConfig serviceNode -> validator.validateServiceNode(serviceNode);
             }
         }
     }
 
-    /** The nodes that are not added must form a cluster by themselves, which has every service. */
+    /** The nodes that are not added must form a cluster by themselves. */
     static void validateAddedNodes(List<NodeConfig> nodes, List<String> addedNames, Settings settings) {
         Set<String> unknownNames = new TreeSet<>(addedNames);
         List<NodeConfig> initialNodes = new ArrayList<>();
@@ -77,16 +83,10 @@ final class NodeValidator {
         } catch (InvalidConfigException e) {
             throw new InvalidConfigException("without added_nodes, " + e.getMessage(), e);
         }
-        require(
-                new NodeValidator(initialNodes)
-                        .shardCounts
-                        .keySet()
-                        .equals(new NodeValidator(nodes).shardCounts.keySet()),
-                "added_nodes must not have all shards of a service");
     }
 
     private void validateResources(NodeConfig node) {
-        require(NAME.matcher(node.name()).matches(), "node name '%s' must match %s", node.name(), NAME);
+        NodeConfig.requireValidName(node.name());
         claim(node, "name " + node.name());
         for (int port : node.getPorts()) {
             require(port > 0 && port <= MAX_PORT, "node %s: port %d is not in 1..%d", node.name(), port, MAX_PORT);

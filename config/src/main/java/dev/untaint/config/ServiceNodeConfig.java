@@ -3,10 +3,9 @@ package dev.untaint.config;
 import dev.untaint.core.cluster.ShardInfo;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.List;
 
 /**
- * A service shard.
+ * A shard, and its home process: the one that serves it first.
  *
  * @param shard the shard's index within its service, from 0
  * @param shardId unique in the cluster and stored in the log, so it never changes and is never reused
@@ -23,20 +22,10 @@ public record ServiceNodeConfig(
         URI httpUrl,
         Path dataDirectory,
         Path pidFile)
-        implements NodeConfig {
+        implements ServiceProcessConfig {
     @Override
     public int getNodeId() {
         return shardId;
-    }
-
-    @Override
-    public URI getBaseUrl() {
-        return httpUrl;
-    }
-
-    @Override
-    public List<Integer> getPorts() {
-        return List.of(port, httpUrl.getPort());
     }
 
     public ShardInfo toShardInfo() {

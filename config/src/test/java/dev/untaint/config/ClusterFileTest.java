@@ -2,7 +2,6 @@ package dev.untaint.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.core.cluster.NodeIds;
@@ -59,8 +58,10 @@ class ClusterFileTest {
         assertThat(ClusterFile.read(file).getAddress(18).getPort()).isEqualTo(7200);
         assertThat(ClusterFile.read(file).toTopology().getShards())
                 .isEqualTo(initial.toTopology().getShards());
-        assertThatThrownBy(() -> initial.withAddedNodes(List.of(createAddedShard("sellers", 0))))
-                .hasMessageContaining("added_nodes must not have all shards of a service");
+        assertThat(initial.withAddedNodes(List.of(createAddedShard("sellers", 0)))
+                        .toTopology()
+                        .hasService("sellers"))
+                .isFalse();
     }
 
     private static NodeConfig createAddedShard(String service, int index) {

@@ -8,6 +8,7 @@ import { renderContainPage } from "./pages/contain.js";
 import { renderFindPage } from "./pages/find.js";
 import { renderKeyHistoryPage } from "./pages/key-history.js";
 import { renderOverviewPage } from "./pages/overview.js";
+import { renderPlacementPage } from "./pages/placement.js";
 import { renderRepairPage } from "./pages/repair/repair.js";
 import { renderRequestPage } from "./pages/request.js";
 import { renderSelectPage } from "./pages/select.js";
@@ -26,6 +27,7 @@ const PAGES = new Map([
   ["contain", renderContainPage],
   ["select", renderSelectPage],
   ["repairs", renderRepairPage],
+  ["placement", renderPlacementPage],
   ["audit", renderAuditPage],
   ["tokens", renderTokensPage],
 ]);

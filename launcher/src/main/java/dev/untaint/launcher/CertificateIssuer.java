@@ -5,7 +5,7 @@ import static dev.untaint.config.InvalidConfigException.require;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.config.tls.Credential;
@@ -81,8 +81,7 @@ public final class CertificateIssuer {
      * {@code now}. Returns the files that it wrote.
      */
     public static List<Path> issueCertificates(ClusterFile cluster, Instant now) {
-        ClusterTls tls = ClusterTls.find(cluster)
-                .orElseThrow(() -> new InvalidConfigException("the cluster file must have the setting tls_enabled"));
+        ClusterTls tls = requireTls(cluster);
         CertificateIssuer issuer = new CertificateIssuer(tls, now);
         try {
             for (Authority authority : Authority.values()) {
@@ -99,6 +98,32 @@ public final class CertificateIssuer {
             throw new LaunchException("cannot write the certificates in " + tls.getDirectory(), e);
         }
         return List.copyOf(issuer.writtenFiles);
+    }
+
+    /** Like {@link #issueCertificates}, for one process that joins {@code service}, and is in no cluster file. */
+    public static List<Path> issueJoinCertificate(
+            ClusterFile cluster, String name, String service, String host, Instant now) {
+        NodeConfig.requireValidName(name);
+        require(
+                cluster.nodes().stream().noneMatch(node -> node.name().equalsIgnoreCase(name)),
+                "the cluster file has a node named %s",
+                name);
+        CertificateIssuer issuer = new CertificateIssuer(requireTls(cluster), now);
+        try {
+            issuer.issueCertificate(
+                    Authority.SERVICE,
+                    name,
+                    createHostNames(Stream.of(host, ClusterTls.getServiceHostName(service))),
+                    issuer.tls.getNodeFile(name));
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new LaunchException("cannot write " + issuer.tls.getNodeFile(name), e);
+        }
+        return List.copyOf(issuer.writtenFiles);
+    }
+
+    private static ClusterTls requireTls(ClusterFile cluster) {
+        return ClusterTls.find(cluster)
+                .orElseThrow(() -> new InvalidConfigException("the cluster file must have the setting tls_enabled"));
     }
 
     private void createAuthority(Authority authority)
@@ -164,9 +189,14 @@ public final class CertificateIssuer {
 
     /** A proxy verifies all servers of a pool against one name, which no DNS server needs to know. */
     private static GeneralNames createHostNames(NodeConfig node) {
-        String pool = node instanceof ServiceNodeConfig shard ? shard.service() + ".service" : "admin";
-        return new GeneralNames(Stream.of(node.host(), node.getBaseUrl().getHost(), pool + ".untaint.internal")
-                .map(host -> host.replaceAll("[\\[\\]]", ""))
+        String pool = node instanceof ServiceProcessConfig process
+                ? ClusterTls.getServiceHostName(process.service())
+                : "admin.untaint.internal";
+        return createHostNames(Stream.of(node.host(), node.getBaseUrl().getHost(), pool));
+    }
+
+    private static GeneralNames createHostNames(Stream<String> hosts) {
+        return new GeneralNames(hosts.map(host -> host.replaceAll("[\\[\\]]", ""))
                 .distinct()
                 .map(host ->
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))

@@ -13,6 +13,7 @@ import dev.untaint.core.cluster.ShardInfo;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,12 +21,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds log groups and shards to a running cluster, and moves streams. Each addition takes the first nodes of the
+ * Adds log groups, services and shards to a running cluster, and moves streams. Each addition takes the first nodes of the
  * cluster file that the layout does not have yet, so an interrupted one is resumed by repeating it. If there are none
  * and all nodes are on this machine, it creates them. Not thread-safe.
  */
 public final class ClusterGrowth implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(1);
 
     private final ClusterDirectory directory;
     private final @Nullable Integer basePort;
@@ -70,6 +73,81 @@ public final class ClusterGrowth implements AutoCloseable {
                 .createServiceNode(new ShardInfo(nodes.getLast().shardId() + 1, service, index, selectedGroup), host);
         writeNodes(file, List.of(node));
         return node;
+    }
+
+    /** Writes the shards of a new service into the cluster file, spread over {@code hosts} and the log groups. */
+    public List<NodeConfig> writeService(
+            String service, int shardCount, List<String> hosts, Map<String, String> applicationSettings)
+            throws InterruptedException {
+        ClusterFile file = directory.readClusterFile().withApplicationSettings(applicationSettings);
+        Layout layout = admin.getLayout();
+        require(
+                shardCount > 0 && shardCount <= NodeIds.MAX_SHARDS,
+                "a service needs 1 to %d shards, not %d",
+                NodeIds.MAX_SHARDS,
+                shardCount);
+        require(
+                listNodes(service).isEmpty() && !hasService(layout, service),
+                "the cluster already has a service named %s",
+                service);
+        require(
+                !isLocal(file)
+                        || Applications.load(file.application()).services(file.applicationSettings()).stream()
+                                .anyMatch(defined -> defined.name().equals(service)),
+                "application '%s' has no service '%s' with the settings %s",
+                file.application(),
+                service,
+                file.applicationSettings());
+        int firstId = 1
+                + IntStream.concat(
+                                layout.shards().stream().mapToInt(Layout.Shard::shardId),
+                                file.getServiceNodes().stream().mapToInt(ServiceNodeConfig::shardId))
+                        .max()
+                        .orElse(-1);
+        int firstGroup = layout.findLeastUsedGroup();
+        NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
+        return writeNodes(
+                file,
+                IntStream.range(0, shardCount)
+                        .<NodeConfig>mapToObj(index -> allocator.createServiceNode(
+                                new ShardInfo(
+                                        firstId + index, service, index, (firstGroup + index) % layout.logGroups()),
+                                hosts.get(index % hosts.size())))
+                        .toList());
+    }
+
+    /** Returns the layout once it has {@code service}, and all shards serve. It reinstates a retired one. */
+    public Layout addService(String service, int shardCount, Map<String, String> applicationSettings)
+            throws InterruptedException {
+        if (hasService(admin.getLayout(), service)) {
+            return admin.setServiceRetired(service, false);
+        }
+        if (listNodes(service).isEmpty()) {
+            writeService(service, shardCount, List.of(getLocalHost()), applicationSettings);
+        }
+        startLocalNodes(listNodes(service));
+        admin.addService(listNodes(service));
+        Layout added = awaitChange(layout -> hasService(layout, service));
+        Instant deadline = Instant.now().plus(SERVING_TIMEOUT);
+        while (admin.getPlacement().shards().stream()
+                .anyMatch(shard -> shard.service().equals(service) && !shard.serving())) {
+            if (Instant.now().isAfter(deadline)) {
+                throw new LaunchException(
+                        "service " + service + " is added, but not all of its shards serve; start its nodes");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return added;
+    }
+
+    private List<ServiceNodeConfig> listNodes(String service) {
+        return directory.readClusterFile().getServiceNodes().stream()
+                .filter(node -> node.service().equals(service))
+                .toList();
+    }
+
+    private static boolean hasService(Layout layout, String service) {
+        return layout.shards().stream().anyMatch(shard -> shard.service().equals(service));
     }
 
     /** Returns the layout once it has one more log group. */

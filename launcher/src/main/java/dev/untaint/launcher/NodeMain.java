@@ -4,7 +4,7 @@ import dev.untaint.api.Application;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.runtime.ShardServer;
 import dev.untaint.server.LogNode;
@@ -52,7 +52,7 @@ public final class NodeMain {
     static AutoCloseable startNode(Path clusterFile, NodeConfig node, Supplier<Application> application) {
         return switch (node) {
             case LogNodeConfig _, SpareNodeConfig _ -> LogNode.start(clusterFile, node.name());
-            case ServiceNodeConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
+            case ServiceProcessConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
         };
     }
 

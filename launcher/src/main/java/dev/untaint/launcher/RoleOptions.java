@@ -29,7 +29,10 @@ public final class RoleOptions {
 
     /** Returns the options for {@code node} that precede {@code overrides} on its command line. */
     public static List<String> getDefaults(NodeConfig node, List<String> overrides) {
-        boolean isLogNode = node.isLogNodeOrSpare();
+        return getDefaults(node.isLogNodeOrSpare(), overrides);
+    }
+
+    public static List<String> getDefaults(boolean isLogNode, List<String> overrides) {
         List<String> options = new ArrayList<>(isLogNode ? LOG_OPTIONS : SERVICE_OPTIONS);
         // Those of JAVA_TOOL_OPTIONS precede the command line, so a default would replace them.
         options.removeIf(option -> {

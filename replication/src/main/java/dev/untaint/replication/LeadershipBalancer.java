@@ -2,6 +2,7 @@ package dev.untaint.replication;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,9 @@ final class LeadershipBalancer {
 
     private static final long DRAIN_TIMEOUT_MILLIS = 100;
     private static final long ELECTION_TIMEOUT_MILLIS = 400;
+    private static final int MAX_STOP_ATTEMPTS = 2 * ReplicaOptions.REPLICA_COUNT;
+    /** How far the successor of a stopping leader may lag at first. Then it may lag by a check interval. */
+    private static final long MAX_STOP_LAG_MILLIS = 60;
 
     private final ReplicaOptions options;
     private final PeerNetwork network;
@@ -55,38 +59,55 @@ final class LeadershipBalancer {
         StateMachineDriver driver = session.getDriver();
         long requiredIndex = previousAppliedIndex;
         previousAppliedIndex = driver.getAppliedIndex();
-        boolean conditionsHold =
-                isPreferredReplicaReady(requiredIndex) && driver.testMachine(CheckpointedStateMachine::isLeaderIdle);
+        boolean conditionsHold = isReplicaReady(options.preferredLeader(), requiredIndex)
+                && driver.testMachine(CheckpointedStateMachine::isLeaderIdle);
         if (schedule.recordCheck(conditionsHold, nowMillis)) {
-            transferLeadership(session, proposer);
+            var _ = transferLeadership(session, proposer, options.preferredLeader());
         }
     }
 
-    private boolean isPreferredReplicaReady(long requiredIndex) {
-        try (PeerConnection connection = network.connect(options.preferredLeader())) {
+    /** Passes leadership to any replica that is ready, so that a stop causes no election timeout. Blocks. */
+    void transferBeforeStop(RatisSession session) {
+        for (int attempt = 0; attempt < MAX_STOP_ATTEMPTS; attempt++) {
+            Proposer proposer = session.getDriver().getProposer();
+            int replica = (options.preferredLeader() + attempt) % ReplicaOptions.REPLICA_COUNT;
+            if (proposer != null && replica != options.replica()) {
+                long requiredIndex = session.getDriver().getAppliedIndex();
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
+                        attempt < ReplicaOptions.REPLICA_COUNT ? MAX_STOP_LAG_MILLIS : CHECK_INTERVAL_MILLIS));
+                if (isReplicaReady(replica, requiredIndex) && transferLeadership(session, proposer, replica)) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private boolean isReplicaReady(int replica, long requiredIndex) {
+        try (PeerConnection connection = network.connect(replica)) {
             connection.beginRequest(PeerConnection.RequestType.CHECK_READINESS);
             connection.getOutput().writeLong(requiredIndex);
             connection.awaitReply();
             return true;
         } catch (IOException e) {
-            LOG.debug("{}: the preferred replica is not ready", options.groupName(), e);
+            LOG.debug("{}: replica {} is not ready", options.groupName(), replica, e);
             return false;
         }
     }
 
     /** Commands that are proposed meanwhile are lost with the term, or are committed if the transfer fails. */
-    private void transferLeadership(RatisSession session, Proposer proposer) {
+    private boolean transferLeadership(RatisSession session, Proposer proposer, int replica) {
         long startNanos = System.nanoTime();
         try {
             if (!proposer.pause(DRAIN_TIMEOUT_MILLIS)) {
                 throw new IOException("entries were still in flight after " + DRAIN_TIMEOUT_MILLIS + " ms");
             }
-            session.transferLeadership(options.preferredLeader(), ELECTION_TIMEOUT_MILLIS);
+            session.transferLeadership(replica, ELECTION_TIMEOUT_MILLIS);
             LOG.info(
                     "{}: transferred leadership to replica {} in {} ms",
                     options.groupName(),
-                    options.preferredLeader(),
+                    replica,
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            return true;
         } catch (IOException | RuntimeException e) {
             LOG.warn("{}: the leadership transfer was not confirmed: {}", options.groupName(), e.toString());
         } catch (InterruptedException e) {
@@ -94,5 +115,6 @@ final class LeadershipBalancer {
         } finally {
             proposer.resume();
         }
+        return false;
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import dev.untaint.core.cluster.ProtocolVersions;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,7 @@ final class PeerNetwork implements Closeable {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-    private static final int PROTOCOL_VERSION = 3;
+    private static final Pattern HANDSHAKE = Pattern.compile("protocol ([0-9]{1,9})(, .*)");
     private static final int MAX_INBOUND_CONNECTIONS = 32;
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int REPLY_TIMEOUT_MILLIS = 2_000;
@@ -137,8 +140,11 @@ final class PeerNetwork implements Closeable {
     }
 
     private String formatHandshake(int replica) {
-        return "protocol " + PROTOCOL_VERSION + ", group " + options.getGroupUuid() + ", replica " + replica
-                + options.peerSettings();
+        return "protocol " + ProtocolVersions.SUPPORTED.encode() + formatIdentity(replica);
+    }
+
+    private String formatIdentity(int replica) {
+        return ", group " + options.getGroupUuid() + ", replica " + replica + options.peerSettings();
     }
 
     private PeerConnection registerConnection(Socket socket, int replica, int readTimeoutMillis) throws IOException {
@@ -191,7 +197,12 @@ final class PeerNetwork implements Closeable {
     private void serveRequests(PeerConnection connection, RequestHandler handler) throws IOException {
         String expected = formatHandshake(options.replica());
         String actual = connection.getInput().readUTF();
-        if (!expected.equals(actual)) {
+        Matcher parts = HANDSHAKE.matcher(actual);
+        if (!parts.matches()
+                || !parts.group(2).equals(formatIdentity(options.replica()))
+                || ProtocolVersions.SUPPORTED
+                        .negotiate(ProtocolVersions.decode(Integer.parseInt(parts.group(1))))
+                        .isEmpty()) {
             throw new IOException("this address serves " + expected + ", not " + actual);
         }
         DataInputStream input = connection.getInput();

@@ -64,6 +64,9 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
 
     ReplicaMetrics getMetrics();
 
+    /** If this replica leads, tries to make another one the leader. Blocks for a few seconds at most. */
+    void giveUpLeadership();
+
     /** Stops the replica and closes its state machine. Blocks: call it off the owner thread, while that still runs. */
     @Override
     void close();

@@ -213,6 +213,14 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public void giveUpLeadership() {
+        RatisSession current = session;
+        if (current != null) {
+            new LeadershipBalancer(options, context.network()).transferBeforeStop(current);
+        }
+    }
+
+    @Override
     public void close() {
         closeSignal.countDown();
         context.network().close();

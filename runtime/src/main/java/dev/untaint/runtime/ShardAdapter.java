@@ -3,7 +3,7 @@ package dev.untaint.runtime;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
-import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.tls.CertificateMonitor;
 import dev.untaint.core.host.ShardHost;
 import dev.untaint.core.message.ContextMessage;
@@ -40,7 +40,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private int runningCallCount;
 
     /** Without {@code httpCallsEnabled}, the ingress refuses calls, which would bypass the embedding application. */
-    ShardAdapter(ServiceNodeConfig node, NodeHost host, boolean httpCallsEnabled) {
+    ShardAdapter(ServiceProcessConfig node, NodeHost host, boolean httpCallsEnabled) {
         this.service = node.service();
         this.httpCallsEnabled = httpCallsEnabled;
         this.certificates = host.getCertificates();
@@ -50,6 +50,10 @@ final class ShardAdapter implements IngressBackend, TransportListener {
 
     ContextTickets getTickets() {
         return tickets;
+    }
+
+    int getLayoutVersion() {
+        return shards == null ? 0 : shards.getTopology().getVersion();
     }
 
     boolean hasRunningCalls() {

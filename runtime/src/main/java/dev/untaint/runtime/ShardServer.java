@@ -4,13 +4,14 @@ import dev.untaint.api.Application;
 import dev.untaint.api.Service;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.JoinedNodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.Settings;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.host.ShardHost;
 import dev.untaint.core.host.ShardStores;
-import dev.untaint.core.placement.Member;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.core.step.Limits;
@@ -25,7 +26,6 @@ import dev.untaint.runtime.http.IngressGuard;
 import dev.untaint.runtime.store.StoreDirectory;
 import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.NodeHost;
-import dev.untaint.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -53,9 +53,10 @@ public final class ShardServer implements AutoCloseable {
     private final StoreDirectory stores;
     private @Nullable HttpServer httpServer;
 
+    private @Nullable Thread fileFollower;
     private boolean closed;
 
-    private ShardServer(Path clusterFile, ServiceNodeConfig node, boolean httpCallsEnabled) {
+    private ShardServer(Path clusterFile, ServiceProcessConfig node, boolean httpCallsEnabled) {
         host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
         adapter = new ShardAdapter(node, host, httpCallsEnabled);
         stores = new StoreDirectory(node.dataDirectory(), host.getClusterFile().clusterId(), node.getNodeId());
@@ -74,7 +75,7 @@ public final class ShardServer implements AutoCloseable {
 
     static ShardServer start(Path clusterFile, String nodeName, Application application, boolean httpCallsEnabled) {
         ClusterFile cluster = ClusterFile.read(clusterFile);
-        ServiceNodeConfig node = cluster.getServiceNode(nodeName);
+        ServiceProcessConfig node = cluster.getServiceProcess(nodeName);
         Service service = application.services(cluster.applicationSettings()).stream()
                 .filter(candidate -> candidate.name().equals(node.service()))
                 .findFirst()
@@ -111,6 +112,9 @@ public final class ShardServer implements AutoCloseable {
             return;
         }
         closed = true;
+        if (fileFollower != null) {
+            fileFollower.interrupt();
+        }
         CompletableFuture<Boolean> drained = new CompletableFuture<>();
         host.getLoop().execute(() -> adapter.stop(() -> drained.complete(true)));
         if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -137,11 +141,36 @@ public final class ShardServer implements AutoCloseable {
         }
     }
 
-    /** The ports are bound first: they keep a second process of this node away from the store. */
-    private void open(ClusterFile cluster, ServiceNodeConfig node, Service service) {
+    /**
+     * The transport is bound first, which keeps a second process of this node away from the stores. HTTP is bound last, so
+     * that clients use another process until this one can take their requests.
+     */
+    private void open(ClusterFile cluster, ServiceProcessConfig node, Service service) {
         Settings settings = cluster.settings();
         NodeEventLoop loop = host.getLoop();
         host.start(adapter);
+        ShardStores.Stores homeStores = node instanceof ServiceNodeConfig ? stores.openStores(node.getNodeId()) : null;
+        ServiceHost code = new ServiceHost(
+                service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
+
+        loop.run(() -> {
+            var shards = new ShardHost(
+                    node.toMember(),
+                    cluster.toTopology(),
+                    createOptions(settings),
+                    host.getEnvironment(),
+                    code,
+                    stores,
+                    host.getDirectory()::putMember);
+            if (node instanceof ServiceNodeConfig home && homeStores != null) {
+                shards.addHomeShard(home.toShardInfo(), homeStores);
+            }
+            adapter.start(shards, code);
+        });
+        if (node instanceof JoinedNodeConfig joined) {
+            fileFollower = Thread.startVirtualThread(() -> ClusterJoin.followClusterFile(
+                    joined, host::getClusterFile, () -> loop.call(adapter::getLayoutVersion)));
+        }
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
         httpServer = new HttpServer(
                 loop,
@@ -151,31 +180,6 @@ public final class ShardServer implements AutoCloseable {
                 ClusterTls.find(cluster)
                         .map(tls -> tls.createNodeContext(node.name(), Authority.GATEWAY))
                         .orElse(null));
-        ShardStores.Stores homeStores = stores.openStores(node.shardId());
-        ServiceHost code = new ServiceHost(
-                service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
-        var self = new Member(
-                node.getNodeId(),
-                node.name(),
-                node.service(),
-                node.host(),
-                node.port(),
-                node.httpUrl().toString(),
-                node.host(),
-                Transport.PROTOCOL_VERSION,
-                Member.State.ACTIVE);
-        loop.run(() -> {
-            var shards = new ShardHost(
-                    self,
-                    cluster.toTopology(),
-                    createOptions(settings),
-                    host.getEnvironment(),
-                    code,
-                    stores,
-                    host.getDirectory()::putMember);
-            shards.addHomeShard(node.toShardInfo(), homeStores);
-            adapter.start(shards, code);
-        });
         LOG.info("Shard {} listens on {}", node.name(), node.httpUrl());
     }
 

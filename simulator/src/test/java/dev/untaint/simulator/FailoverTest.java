@@ -9,8 +9,10 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
@@ -228,6 +230,37 @@ class FailoverTest {
 
         assertThat(scenario.getSimulation().finish())
                 .anyMatch(violation -> violation.toString().contains("had a lease"));
+    }
+
+    @Test
+    void repairsAServiceThatWasAddedAfterAnEarlierRepair() {
+        scenario.startRepair();
+        scenario.waitForDone();
+        ServiceKey added = new ServiceKey("added", "k");
+        ShardNode addedNode = cluster.startShard(added.service(), 1);
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(
+                        0,
+                        new MetadataCommand.ChangeLayout(
+                                new LayoutChange.AddService(added.service(), List.of(addedNode.getInfo()))));
+        scenario.runFor(2_000);
+        scenario.runCommand(FORGER, A, call(Program.createCommand(added, add(100))));
+        // The sender recovers this child request in a process whose cluster file lacks the receiver.
+        scenario.runCommand(USER, B, new Instruction.Send(Program.createCommand(added, add(5)), 1_000));
+        scenario.holdMessages(envelope -> envelope.message() instanceof PlacementMessage);
+        Scenario.Hold directives =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.ShardDirective);
+        for (ShardNode node : cluster.getShardNodes("s1")) {
+            node.getProcess().crash();
+            node.restart(SimulatedStore.Recovery.WIPED);
+        }
+        scenario.runFor(3_000);
+        directives.discard();
+        scenario.startRepair();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(added)).isEqualTo(new Value.Int(5));
     }
 
     private ServiceKey findKeyInGroup(int group) {

@@ -61,7 +61,8 @@ class RegressionScheduleTest {
                                 grant.endPosition(),
                                 grant.clusterTimeMillis() + 3_000,
                                 grant.clusterTimeMillis(),
-                                grant.lineage())));
+                                grant.lineage(),
+                                grant.layoutChanges())));
         scenario.waitUntilServing(A);
 
         scenario.runCommand(FORGER, A, set(110));

@@ -24,7 +24,7 @@ class RollingRestartTest {
     Path directory;
 
     @Test
-    void losesNoAcknowledgedWrite() throws InterruptedException {
+    void failsNoRequest() throws InterruptedException {
         try (ScriptCluster script = ScriptCluster.start(directory, 1)) {
             InProcessCluster nodes = script.cluster().getNodes();
             CounterLoad load = new CounterLoad(nodes.getClusterFile());
@@ -38,18 +38,13 @@ class RollingRestartTest {
             }
             script.cluster().awaitQuiescence();
 
-            long unacknowledgedWrites = 0;
+            assertThat(load.getFailures()).isEmpty();
             for (int index = 0; index < CounterLoad.KEY_COUNT; index++) {
-                long acknowledged = load.getAcknowledgedCount(index);
-                long count = (Integer)
-                        script.getFields("s0", CounterLoad.getKey(index)).get("count");
-                Map<String, Object> callee = script.getFields("s1", CounterLoad.getKey(index));
-                assertThat(((Integer) callee.get("called")).longValue()).isBetween(acknowledged, count);
-                assertThat(((Integer) callee.get("sent")).longValue()).isBetween(acknowledged, count);
-                unacknowledgedWrites += count - acknowledged;
+                int count = Math.toIntExact(load.getAcknowledgedCount(index));
+                assertThat(script.getFields("s0", CounterLoad.getKey(index))).isEqualTo(Map.of("count", count));
+                assertThat(script.getFields("s1", CounterLoad.getKey(index)))
+                        .isEqualTo(Map.of("called", count, "sent", count));
             }
-            assertThat(unacknowledgedWrites)
-                    .isLessThanOrEqualTo(load.getFailures().size());
         }
     }
 

@@ -5,6 +5,7 @@ import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.Routed;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,11 @@ final class AuthorizingListener implements TransportListener {
     @Override
     public void onDisconnect(int nodeId) {
         delegate.onDisconnect(nodeId);
+    }
+
+    @Override
+    public void onJoin(JoinExchange.Request request, Consumer<JoinExchange.Response> respond) {
+        delegate.onJoin(request, respond);
     }
 
     @Override

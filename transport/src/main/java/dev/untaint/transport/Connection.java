@@ -37,6 +37,7 @@ final class Connection extends ByteToMessageDecoder {
     private @Nullable Peer peer;
     private boolean awaitingBytes = true;
     private boolean pingSent;
+    private boolean joining;
     private int silentMillis;
     private int idleMillis;
     private long lastUseSequence;
@@ -204,7 +205,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void handleFrame(FrameType type, ByteBuf payload) {
-        if ((type == FrameType.HANDSHAKE) != (state == State.HANDSHAKING)) {
+        if ((type == FrameType.HANDSHAKE || type == FrameType.JOIN) != (state == State.HANDSHAKING)) {
             throw new ProtocolViolationException("frame " + type + " in state " + state);
         }
         switch (type) {
@@ -215,6 +216,7 @@ final class Connection extends ByteToMessageDecoder {
                     offerRing();
                 }
             }
+            case JOIN -> handleJoin(ByteBufUtil.getBytes(payload));
             case RING_OFFER -> acceptRing(RingOffer.decode(payload));
             case PING -> {
                 if (isOpen() && channel.isWritable()) {
@@ -231,6 +233,14 @@ final class Connection extends ByteToMessageDecoder {
                 Objects.requireNonNull(peer).onConnectionDrained();
             }
         }
+    }
+
+    private void handleJoin(byte[] payload) {
+        if (peer != null || joining) {
+            throw new ProtocolViolationException("a join request on a connection that has had another request");
+        }
+        joining = true;
+        transport.handleJoin(JoinExchange.REQUEST_CODEC.decode(payload), channel);
     }
 
     private void handleHandshake(Handshake handshake) {

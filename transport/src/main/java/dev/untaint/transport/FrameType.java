@@ -21,7 +21,9 @@ enum FrameType {
     /** See {@link RingOffer}. */
     RING_OFFER,
     /** Ends the receiver's wait for I/O, because a {@link MessageRing} has messages for it. */
-    WAKE_UP;
+    WAKE_UP,
+    /** In place of a handshake, the only frame in each direction: see {@link JoinExchange}. */
+    JOIN;
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     private static final List<FrameType> ALL = List.of(values());

@@ -1,5 +1,6 @@
 package dev.untaint.transport;
 
+import dev.untaint.core.cluster.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
@@ -8,14 +9,16 @@ import java.nio.charset.StandardCharsets;
  * The payload of a connection's first frame.
  *
  * <pre>
- * | version: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | cluster id: UTF-8 |
+ * | versions: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | cluster id: UTF-8 |
  * </pre>
+ *
+ * <p>{@link ProtocolVersions} encodes the versions. The layout of this frame is the same in all of them.
  *
  * @param incarnation random per process
  * @param sequence increases with each handshake of that process, so that a delayed one can be recognised
  */
 record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long incarnation, long sequence) {
-    static final int PROTOCOL_VERSION = 3;
+
     static final int MAX_BYTES = 1_024;
     private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
 
@@ -24,9 +27,10 @@ record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long in
             throw new ProtocolViolationException(
                     "a handshake needs " + FIXED_BYTES + " bytes, but has " + payload.readableBytes());
         }
-        int version = payload.readInt();
-        if (version != PROTOCOL_VERSION) {
-            throw new ProtocolViolationException("protocol version is " + version + ", expected " + PROTOCOL_VERSION);
+        ProtocolVersions versions = ProtocolVersions.decode(payload.readInt());
+        if (ProtocolVersions.SUPPORTED.negotiate(versions).isEmpty()) {
+            throw new ProtocolViolationException(
+                    "protocol version is " + versions + ", expected " + ProtocolVersions.SUPPORTED);
         }
         int senderNodeId = payload.readInt();
         int receiverNodeId = payload.readInt();
@@ -40,7 +44,7 @@ record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long in
         byte[] clusterIdBytes = clusterId.getBytes(StandardCharsets.UTF_8);
         return FrameType.HANDSHAKE
                 .writeHeader(Unpooled.buffer(), FIXED_BYTES + clusterIdBytes.length)
-                .writeInt(PROTOCOL_VERSION)
+                .writeInt(ProtocolVersions.SUPPORTED.encode())
                 .writeInt(senderNodeId)
                 .writeInt(receiverNodeId)
                 .writeLong(incarnation)

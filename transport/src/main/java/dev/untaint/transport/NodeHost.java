@@ -50,6 +50,11 @@ public final class NodeHost implements AutoCloseable {
         transport.applyReplacements(table);
     }
 
+    /** Returns the current file without any replacements. */
+    public ClusterFile getWrittenClusterFile() {
+        return watcher.getCurrent();
+    }
+
     public CertificateMonitor getCertificates() {
         return certificates;
     }

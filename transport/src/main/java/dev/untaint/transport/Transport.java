@@ -7,6 +7,7 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.ReplacementMessage;
 import dev.untaint.core.message.Routed;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.replacement.ReplacementTable;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.DomainSocketAddress;
@@ -39,8 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Transport implements Network, AutoCloseable {
-    /** The newest version of the messages between nodes that this build supports. */
-    public static final int PROTOCOL_VERSION = Handshake.PROTOCOL_VERSION;
 
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 8;
@@ -210,6 +209,19 @@ public final class Transport implements Network, AutoCloseable {
             security.verifyIdentity(channel, senderNames);
         }
         return getPeer(handshake.senderNodeId());
+    }
+
+    void handleJoin(JoinExchange.Request request, Channel channel) {
+        Running current = running;
+        Member member = request.member();
+        if (security != null && !security.certifiesMember(channel, member)) {
+            JoinExchange.respond(
+                    channel,
+                    JoinExchange.Response.createRefusal(
+                            "the certificate is not one of node " + member.name() + " of service " + member.service()));
+        } else if (current != null) {
+            current.listener().onJoin(request, response -> JoinExchange.respond(channel, response));
+        }
     }
 
     Connection addConnection(Channel channel, @Nullable Peer peer) {

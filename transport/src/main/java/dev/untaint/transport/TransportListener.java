@@ -3,6 +3,8 @@ package dev.untaint.transport;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.Routed;
+import dev.untaint.core.placement.Member;
+import java.util.function.Consumer;
 
 /** Receives a {@link Transport}'s events on its event loop, never from within {@code send}. */
 public interface TransportListener {
@@ -18,5 +20,10 @@ public interface TransportListener {
     /** See {@link MessagePolicy.Responders}. Only a shard waits for the answers of other shards. */
     default int findResponder(int receiverId, MessagePolicy.Awaited kind, long id) {
         return MessagePolicy.NO_RESPONDER;
+    }
+
+    /** Handles the request of a process that joins. Any thread may call {@code respond}. */
+    default void onJoin(JoinExchange.Request request, Consumer<JoinExchange.Response> respond) {
+        respond.accept(new JoinExchange.Response("", Member.NONE, ""));
     }
 }

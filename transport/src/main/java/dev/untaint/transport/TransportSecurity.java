@@ -3,9 +3,13 @@ package dev.untaint.transport;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.placement.Member;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.security.Principal;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -49,6 +53,25 @@ final class TransportSecurity {
             }
         } catch (SSLPeerUnverifiedException _) {
             throw new ProtocolViolationException("the peer that names node " + nodeName + " has no certificate");
+        }
+    }
+
+    /** Returns whether the certificate of the peer on {@code channel} has the name and the service of {@code member}. */
+    boolean certifiesMember(Channel channel, Member member) {
+        try {
+            var certificate = (X509Certificate) channel.pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerCertificates()[0];
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return certificate.getSubjectX500Principal().getName().equals("CN=" + member.name())
+                    && names != null
+                    && names.stream()
+                            .anyMatch(name -> ClusterTls.getServiceHostName(member.service())
+                                    .equals(name.get(1)));
+        } catch (SSLPeerUnverifiedException | CertificateParsingException _) {
+            return false;
         }
     }
 }

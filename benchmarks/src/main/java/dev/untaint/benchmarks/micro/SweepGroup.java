@@ -76,7 +76,8 @@ final class SweepGroup implements Network {
                     endPosition,
                     0,
                     clock.getWallMillis(),
-                    Lineage.INITIAL.withBranch(open.processId(), 1, endPosition)));
+                    Lineage.INITIAL.withBranch(open.processId(), 1, endPosition),
+                    List.of()));
             sendDirective(List.of(), null);
         } else if (message instanceof StreamMessage.Append append) {
             appendedBytes += append.records().length;

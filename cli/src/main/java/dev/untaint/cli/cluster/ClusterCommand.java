@@ -2,15 +2,21 @@ package dev.untaint.cli.cluster;
 
 import dev.untaint.cli.incident.AcceptLossCommand;
 import dev.untaint.cli.terminal.Table;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApiException;
+import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code untaint cluster}. */
@@ -19,6 +25,8 @@ import picocli.CommandLine.Parameters;
         subcommands = AcceptLossCommand.class,
         description = "Runs a development cluster on this machine, and grows any cluster.")
 public final class ClusterCommand extends GrowthCommands {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Command(name = "up", description = "Creates or resumes a cluster, and returns when all nodes serve.")
     void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterOptions options) throws InterruptedException {
@@ -55,8 +63,8 @@ public final class ClusterCommand extends GrowthCommands {
                         name, directory.openCluster().startNode(name));
     }
 
-    @Command(name = "status", description = "Lists the nodes with their pids and URLs.")
-    void printNodes(@Mixin DirectoryOption directory) {
+    @Command(name = "status", description = "Lists the nodes, the process that serves each shard, and the last moves.")
+    void printStatus(@Mixin DirectoryOption directory) throws InterruptedException {
         LocalCluster cluster = directory.openCluster();
         Map<String, ProcessHandle> processes = cluster.findProcesses();
         Table table = new Table("NODE", "PID", "URL");
@@ -65,6 +73,43 @@ public final class ClusterCommand extends GrowthCommands {
             table.addRow(node.name(), process == null ? "stopped" : String.valueOf(process.pid()), node.getBaseUrl());
         }
         table.print(getOut());
+        ClusterFile file = cluster.getClusterFile();
+        try (AdminClient admin = new AdminClient(file, file.readAdminToken(), STATUS_TIMEOUT)) {
+            PlacementPrinter.printPlacement(admin.getPlacement(), getOut());
+        } catch (ApiException | InvalidConfigException e) {
+            getOut().println(TerminalText.escape("The placement of the shards is unknown: " + e.getMessage()));
+        }
+    }
+
+    @Command(name = "drain", description = "Moves all shards off a process, and returns when it has none.")
+    void drainProcess(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--remove", description = "Then removes it from the cluster. Only for a joined process.")
+                    boolean remove)
+            throws InterruptedException {
+        try (AdminClient admin = directory.createAdminClient()) {
+            admin.setProcessState(name, "draining");
+            command.commandLine()
+                    .getErr()
+                    .println("Waiting for its shards to move; `untaint cluster status` shows the progress.");
+            while (admin.getPlacement().isAssigned(name)) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+            if (remove) {
+                admin.setProcessState(name, "removed");
+            }
+        }
+        getOut().printf("%s has no shards, and can be stopped.%n", name);
+    }
+
+    @Command(name = "activate", description = "Lets a drained or removed process get shards again.")
+    void activateProcess(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name)
+            throws InterruptedException {
+        try (AdminClient admin = directory.createAdminClient()) {
+            admin.setProcessState(name, "active");
+        }
+        getOut().printf("%s is active.%n", name);
     }
 
     @Command(name = "down", description = "Stops the cluster. Its data stays.")

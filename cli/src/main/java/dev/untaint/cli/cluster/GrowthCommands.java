@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +43,7 @@ abstract class GrowthCommands {
             if (host == null) {
                 printTable(growth.addGroup());
             } else {
-                printNextSteps(growth.writeGroup(host), "add-group");
+                printNextSteps(growth.writeGroup(host), "every host", "add-group");
             }
         }
     }
@@ -64,9 +65,46 @@ abstract class GrowthCommands {
             } else {
                 printNextSteps(
                         List.of(growth.writeShard(service, group, host)),
+                        "every host",
                         "add-shard " + service + (source == null ? "" : " --source " + source));
             }
         }
+    }
+
+    @Command(name = "add-service", description = "Adds a service to the running cluster, or reinstates a retired one.")
+    void addService(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Option(names = "--shards", paramLabel = "N", defaultValue = "2", description = "Default: 2.")
+                    int shardCount,
+            @Option(
+                            names = "--app-setting",
+                            paramLabel = "NAME=VALUE",
+                            description = "A setting that the application needs for it.")
+                    @Nullable Map<String, String> settings,
+            @Option(names = "--host", split = ",", description = HOST_DESCRIPTION) @Nullable List<String> host,
+            @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
+            throws InterruptedException {
+        Map<String, String> applicationSettings = settings == null ? Map.of() : settings;
+        try (ClusterGrowth growth = openGrowth(directory, basePort)) {
+            if (host == null) {
+                printTable(growth.addService(service, shardCount, applicationSettings));
+            } else {
+                printNextSteps(
+                        growth.writeService(service, shardCount, host, applicationSettings),
+                        "their hosts",
+                        "add-service " + service);
+            }
+        }
+    }
+
+    @Command(name = "retire-service", description = "Makes a service refuse new calls. Its history stays repairable.")
+    void retireService(@Mixin DirectoryOption directory, @Parameters(paramLabel = "SERVICE") String service)
+            throws InterruptedException {
+        try (AdminClient admin = directory.createAdminClient()) {
+            printTable(admin.setServiceRetired(service, true));
+        }
+        getOut().println("Repairs and reports still need one of its processes. Drain and stop the others.");
     }
 
     @Command(name = "move-stream", description = "Moves the history of shards to another log group, one by one.")
@@ -115,7 +153,10 @@ abstract class GrowthCommands {
     private void printTable(Layout layout) {
         Table table = new Table("SHARD", "LOG GROUP", "KEYS");
         for (Layout.Shard shard : layout.shards()) {
-            table.addRow(shard.node(), shard.logGroup(), String.format(Locale.ROOT, "%.1f%%", 100 * shard.keyShare()));
+            table.addRow(
+                    shard.node(),
+                    shard.logGroup(),
+                    shard.retired() ? "retired" : String.format(Locale.ROOT, "%.1f%%", 100 * shard.keyShare()));
         }
         table.print(getOut());
         getOut().printf("Log groups: %d. Completed changes: %d.%n", layout.logGroups(), layout.version());
@@ -130,8 +171,8 @@ abstract class GrowthCommands {
         }
     }
 
-    private void printNextSteps(List<NodeConfig> nodes, String subcommand) {
-        getOut().println("The cluster file has the new nodes. Copy it to every host, and then run:");
+    private void printNextSteps(List<NodeConfig> nodes, String hosts, String subcommand) {
+        getOut().println("The cluster file has the new nodes. Copy it to " + hosts + ", and then run:");
         nodes.forEach(node -> getOut().printf("  on %s: untaint node --config FILE %s%n", node.host(), node.name()));
         getOut().printf("  here: untaint cluster %s --dir DIR%n", subcommand);
     }

@@ -1,10 +1,10 @@
 package dev.untaint.cli.cluster;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.RoleOptions;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
@@ -24,8 +24,10 @@ public final class NodeOptionsPrinter {
         try {
             RunNodeCommand command = new RunNodeCommand();
             new CommandLine(command).setExpandAtFiles(false).parseArgs(arguments);
-            NodeConfig node = ClusterFile.read(command.clusterFile).getNode(command.nodeName);
-            RoleOptions.getDefaults(node, overrides).forEach(System.out::println);
+            Path file = command.source.clusterFile;
+            boolean isLogNode = file != null
+                    && ClusterFile.read(file).getNode(command.nodeName).isLogNodeOrSpare();
+            RoleOptions.getDefaults(isLogNode, overrides).forEach(System.out::println);
         } catch (ParameterException | IllegalArgumentException | UncheckedIOException _) {
             // The command itself prints the help or the error.
         }

@@ -9,6 +9,8 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code untaint tls}. */
@@ -21,8 +23,21 @@ public final class TlsCommand {
             name = "create",
             description = "Creates the authorities, and each certificate that is missing, outdated or expires soon.")
     void createCertificates(@Mixin DirectoryOption directory) {
-        List<Path> files = CertificateIssuer.issueCertificates(
-                ClusterDirectory.open(directory.path).readClusterFile(), Instant.now());
+        printFiles(CertificateIssuer.issueCertificates(
+                ClusterDirectory.open(directory.path).readClusterFile(), Instant.now()));
+    }
+
+    @Command(name = "issue", description = "Creates or renews the certificate of a process that joins a service.")
+    void issueCertificate(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--service", required = true, paramLabel = "SERVICE") String service,
+            @Option(names = "--host", required = true, paramLabel = "HOST") String host,
+            @Parameters(paramLabel = "NAME") String name) {
+        printFiles(CertificateIssuer.issueJoinCertificate(
+                ClusterDirectory.open(directory.path).readClusterFile(), name, service, host, Instant.now()));
+    }
+
+    private void printFiles(List<Path> files) {
         PrintWriter out = command.commandLine().getOut();
         files.forEach(file -> out.println("Wrote " + file));
         out.println(

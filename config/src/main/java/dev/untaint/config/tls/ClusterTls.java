@@ -40,9 +40,20 @@ public final class ClusterTls {
     private final Path directory;
     private final List<String> gateways;
 
+    private ClusterTls(Path directory, List<String> gateways) {
+        this.directory = directory;
+        this.gateways = gateways;
+    }
+
     private ClusterTls(ClusterFile cluster) {
-        directory = cluster.adminTokenFile().resolveSibling(cluster.settings().tlsDirectory());
-        gateways = cluster.settings().trustedGateways();
+        this(
+                cluster.adminTokenFile().resolveSibling(cluster.settings().tlsDirectory()),
+                cluster.settings().trustedGateways());
+    }
+
+    /** For a process that has no cluster file yet. */
+    public static ClusterTls openDirectory(Path directory) {
+        return new ClusterTls(directory, List.of());
     }
 
     /** Returns empty unless the cluster has the setting {@code tls_enabled}. */
@@ -53,6 +64,11 @@ public final class ClusterTls {
     /** Returns the subject in the certificate of the node or gateway {@code name}. */
     public static X500Principal getSubject(String name) {
         return new X500Principal("CN=" + name);
+    }
+
+    /** Returns the host name that the certificates of all processes of {@code service} have. */
+    public static String getServiceHostName(String service) {
+        return service + ".service.untaint.internal";
     }
 
     /** Returns an engine for one connection. The caller decides whether a server asks for a certificate. */

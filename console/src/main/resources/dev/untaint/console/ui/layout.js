@@ -7,13 +7,14 @@ import { renderText } from "./text.js";
 
 /** @type {[Severity, string[]][]} */
 const STATUSES_BY_SEVERITY = [
-  ["success", ["done", "compensated", "completed", "accepted"]],
+  ["success", ["done", "compensated", "completed", "accepted", "serving", "up"]],
   ["info", ["tracing", "planned", "staging", "fencing", "applying", "running", "compensable", "read"]],
   [
     "warning",
     ["tainted", "unknown", "write", "open", "changed_effect", "compensated_effect", "new_effect", "conflicting_write"],
   ],
-  ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect"]],
+  ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect", "down"]],
+  ["warning", ["failover", "not_ready", "draining", "stopping"]],
 ];
 
 /** @param {Content} title @param {Content} description @param {Content} [actions] */

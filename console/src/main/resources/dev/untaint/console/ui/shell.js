@@ -13,6 +13,7 @@ const NAVIGATION = [
   { label: "Key history", pages: ["key-history"] },
   { label: "Contain", pages: ["contain"] },
   { label: "Select", pages: ["select"] },
+  { label: "Placement", pages: ["placement"] },
   { label: "Audit", pages: ["audit"] },
   { label: "Tokens", pages: ["tokens"], needsOperator: true },
 ];

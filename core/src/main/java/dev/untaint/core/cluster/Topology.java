@@ -7,10 +7,12 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class Topology {
     private final List<ShardInfo> shards;
     private final Map<Integer, ShardInfo> shardsById = new LinkedHashMap<>();
     private final Map<String, List<ShardInfo>> initialShardsByService;
+    private final Set<String> retiredServices = new HashSet<>();
 
     /** Each list is in the order of the changes, so its first hashes decrease. */
     private final Map<Integer, List<SplitShard>> splitsBySource = new HashMap<>();
@@ -58,7 +61,10 @@ public final class Topology {
                         .filter(LayoutChange.AddGroup.class::isInstance)
                         .count();
         shards = List.copyOf(shardsById.values());
-        initialShardsByService = initialShards.stream()
+        Stream<ShardInfo> addedShards = changes.stream()
+                .flatMap(change ->
+                        change instanceof LayoutChange.AddService added ? added.shards().stream() : Stream.empty());
+        initialShardsByService = Stream.concat(initialShards.stream(), addedShards)
                 .map(shard -> getShard(shard.id()))
                 .sorted(Comparator.comparingInt(ShardInfo::index))
                 .collect(groupingBy(ShardInfo::service));
@@ -67,6 +73,9 @@ public final class Topology {
     private void applyChange(LayoutChange change) {
         switch (change) {
             case LayoutChange.AddGroup _ -> {}
+            case LayoutChange.AddService added -> added.shards().forEach(shard -> shardsById.put(shard.id(), shard));
+            case LayoutChange.SetRetired(String service, boolean retired) when retired -> retiredServices.add(service);
+            case LayoutChange.SetRetired(String service, boolean _) -> retiredServices.remove(service);
             case LayoutChange.MoveStream(int shardId, int group) -> {
                 ShardInfo shard = getShard(shardId);
                 shardsById.put(shardId, new ShardInfo(shardId, shard.service(), shard.index(), group));
@@ -109,6 +118,14 @@ public final class Topology {
 
     public List<ShardInfo> getShards() {
         return shards;
+    }
+
+    public boolean hasService(String service) {
+        return initialShardsByService.containsKey(service);
+    }
+
+    public boolean isRetired(String service) {
+        return retiredServices.contains(service);
     }
 
     public @Nullable ShardInfo findShard(int shardId) {

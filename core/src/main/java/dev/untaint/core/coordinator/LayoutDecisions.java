@@ -8,7 +8,9 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +87,14 @@ final class LayoutDecisions {
         if (!problem.isEmpty()) {
             return new CommandResult.Conflict(problem);
         }
+        if (change instanceof LayoutChange.SetRetired) {
+            topology = topology.withNextChange(change);
+            setTransfer(null);
+            return ACCEPTED;
+        }
         int sourceGroup = switch (change) {
-            case LayoutChange.AddGroup _ -> NodeIds.METADATA_GROUP;
+            case LayoutChange.AddGroup _, LayoutChange.AddService _, LayoutChange.SetRetired _ ->
+                NodeIds.METADATA_GROUP;
             case LayoutChange.MoveStream move ->
                 topology.getShard(move.shardId()).group();
             case SplitShard split -> topology.getShard(split.sourceShardId()).group();
@@ -107,6 +115,9 @@ final class LayoutDecisions {
                 yield shard != null && shard.group() == group && !leaving;
             }
             case SplitShard split -> topology.findShard(split.shardId()) != null;
+            case LayoutChange.AddService added -> topology.getChanges().contains(added);
+            case LayoutChange.SetRetired(String service, boolean retired) ->
+                topology.hasService(service) && topology.isRetired(service) == retired;
         };
     }
 
@@ -114,12 +125,32 @@ final class LayoutDecisions {
         int groupCount = topology.getGroupCount();
         if (change instanceof LayoutChange.AddGroup(int group)) {
             return group == groupCount ? "" : "the next log group must be " + groupCount + ", not " + group;
+        } else if (change instanceof LayoutChange.AddService added) {
+            return findServiceConflict(added);
+        } else if (change instanceof LayoutChange.SetRetired(String service, boolean _)) {
+            return topology.hasService(service) ? "" : "the cluster has no service named " + service;
         } else if (change.group() < 0 || change.group() >= groupCount) {
             return "log group " + change.group() + " has not been added";
         } else if (change instanceof LayoutChange.MoveStream move && topology.findShard(move.shardId()) == null) {
             return "shard_id " + move.shardId() + " has not been added";
         }
         return change instanceof SplitShard split ? findSplitProblem(split) : "";
+    }
+
+    private String findServiceConflict(LayoutChange.AddService added) {
+        if (topology.hasService(added.service())) {
+            return "the cluster already has a service named " + added.service();
+        }
+        Set<Integer> usedIds = new HashSet<>();
+        cancelledSplits.forEach(split -> usedIds.add(split.shardId()));
+        for (ShardInfo shard : added.shards()) {
+            if (!NodeIds.isShard(shard.id()) || topology.findShard(shard.id()) != null || !usedIds.add(shard.id())) {
+                return "shard_id " + shard.id() + " is in use or out of range";
+            } else if (shard.group() < 0 || shard.group() >= topology.getGroupCount()) {
+                return "log group " + shard.group() + " has not been added";
+            }
+        }
+        return added.shards().isEmpty() ? "a service needs at least one shard" : "";
     }
 
     private String findSplitProblem(SplitShard split) {

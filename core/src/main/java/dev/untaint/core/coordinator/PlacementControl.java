@@ -51,6 +51,7 @@ final class PlacementControl {
     private final Map<Integer, Member> unsavedMembers = new TreeMap<>();
     private final Map<String, Long> nextBalanceMillisByService = new HashMap<>();
     private Stamp sentVersion;
+    private int sentLayoutVersion;
     private long planMillis = Long.MIN_VALUE / 2;
     private int pendingProposalCount;
     private boolean urgent;
@@ -94,7 +95,9 @@ final class PlacementControl {
 
     void reconcile() {
         long now = term.node.getMonotonicMillis();
-        boolean changed = !sentVersion.equals(table.getVersion());
+        Topology topology = term.state.getLayout().getTopology();
+        boolean layoutChanged = topology.getVersion() != sentLayoutVersion;
+        boolean changed = !sentVersion.equals(table.getVersion()) || layoutChanged;
         if (pendingProposalCount > 0
                 || subscribers.isEmpty()
                 || now - planMillis < (urgent || changed ? MIN_PLAN_INTERVAL_MILLIS : PLAN_INTERVAL_MILLIS)) {
@@ -103,7 +106,9 @@ final class PlacementControl {
         planMillis = now;
         urgent = false;
         if (changed) {
-            var update = new PlacementMessage.Update(table.createDelta(sentVersion), List.of(), true);
+            var update = new PlacementMessage.Update(
+                    table.createDelta(sentVersion), layoutChanged ? topology.getChanges() : List.of(), true);
+            sentLayoutVersion = topology.getVersion();
             sentVersion = table.getVersion();
             subscribers.values().removeIf(heartbeatMillis -> now - heartbeatMillis > STABLE_MILLIS);
             subscribers.keySet().forEach(nodeId -> term.node.send(nodeId, update));

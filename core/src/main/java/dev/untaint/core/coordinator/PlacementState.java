@@ -101,6 +101,17 @@ public final class PlacementState {
         Member member = findMember(name);
         if (member == null) {
             return new CommandResult.NotFound("the cluster has no service process named " + name);
+        } else if (state != Member.State.ACTIVE
+                && table.streamMembers()
+                        .noneMatch(other -> other.service().equals(member.service())
+                                && other.state() == Member.State.ACTIVE
+                                && !other.equals(member))) {
+            return new CommandResult.Conflict(name + " is the last active process of service " + member.service());
+        } else if (state == Member.State.REMOVED && !NodeIds.isJoinedNode(member.nodeId())) {
+            return new CommandResult.Conflict(name + " is a node of the cluster file, which can only be drained");
+        } else if (state == Member.State.REMOVED
+                && table.streamAssignments().anyMatch(assignment -> assignment.ownerId() == member.nodeId())) {
+            return new CommandResult.Conflict(name + " still owns a shard; drain it first");
         }
         table.putMember(member.withState(state));
         return new CommandResult.Accepted(0);

@@ -59,6 +59,7 @@ final class GroupLayout {
         initialDigest = snapshot.initialDigest();
         followed = snapshot.followed();
         topology = initial.withChanges(snapshot.changes());
+        registerAddedServices();
         ranges = snapshot.ranges();
         copyCount = snapshot.copyCount();
         abortedSequence = snapshot.abortedSequence();
@@ -88,7 +89,7 @@ final class GroupLayout {
     /** Returns the shard whose stream {@code change} copies, or -1. */
     static int getSourceShardId(LayoutChange change) {
         return switch (change) {
-            case LayoutChange.AddGroup _ -> -1;
+            case LayoutChange.AddGroup _, LayoutChange.AddService _, LayoutChange.SetRetired _ -> -1;
             case LayoutChange.MoveStream move -> move.shardId();
             case LayoutChange.SplitShard split -> split.sourceShardId();
         };
@@ -280,6 +281,15 @@ final class GroupLayout {
     private void setTopology(Topology next) {
         topology = next;
         ownedHistory = null;
+        registerAddedServices();
+    }
+
+    private void registerAddedServices() {
+        for (LayoutChange change : topology.getChanges()) {
+            if (change instanceof LayoutChange.AddService added) {
+                added.shards().forEach(shard -> history.registerStream(shard.id(), added.service()));
+            }
+        }
     }
 
     /** Records the digest of a shard that opens its stream. */

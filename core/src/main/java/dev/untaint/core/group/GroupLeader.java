@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
@@ -228,6 +229,13 @@ final class GroupLeader {
 
     void onControlMessage(int senderNodeId, ControlMessage message) {
         switch (message) {
+            // A run must not start without the streams of a new service. The directive is repeated.
+            case ControlMessage.GroupDirective directive
+            when lacksService(directive.layout()) -> {
+                if (checkDirective(directive)) {
+                    followLayout(directive.layout());
+                }
+            }
             case ControlMessage.GroupDirective directive -> {
                 if (checkDirective(directive) && participant.onDirective(directive)) {
                     resumption.onDirective(directive);
@@ -251,6 +259,12 @@ final class GroupLeader {
             case ControlMessage.ResubmissionMessage resubmission -> policy.onMessage(senderNodeId, resubmission);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
+    }
+
+    private boolean lacksService(LayoutState layout) {
+        return layout.changes().stream()
+                .skip(term.state.getLayout().getTopology().getVersion())
+                .anyMatch(LayoutChange.AddService.class::isInstance);
     }
 
     private void followLayout(LayoutState layout) {

@@ -145,6 +145,14 @@ public final class LogGroup implements ReplicatedStateMachine {
         }
     }
 
+    /** Reports that this node cannot take an append now, which is no failure of its sender. */
+    public void onAppendDropped(int shardId) {
+        ShardSession session = leader == null ? null : leader.findSession(shardId);
+        if (session != null) {
+            session.getStream().onAppendDropped();
+        }
+    }
+
     public GroupSnapshot createSnapshot() {
         return state.createSnapshot();
     }

@@ -101,6 +101,10 @@ final class StreamSession {
                 && getUnresponsiveMillis(now) >= Leases.getExpiryMillis(resending ? Leases.MAX_EXTENSION_MILLIS : 0);
     }
 
+    void onAppendDropped() {
+        responseMillis = term.node.getMonotonicMillis();
+    }
+
     void excludePause(long pauseMillis) {
         responseMillis = Math.min(responseMillis + pauseMillis, term.node.getMonotonicMillis());
     }
@@ -179,7 +183,8 @@ final class StreamSession {
                         stream.endPosition(),
                         stream.idLimitMillis(),
                         term.node.getClusterMillisOrUnknown(),
-                        term.state.getStreamLineages().get(shard.id())));
+                        term.state.getStreamLineages().get(shard.id()),
+                        term.state.getLayout().getTopology().getChanges()));
     }
 
     void onAppend(Append append) {
@@ -194,7 +199,7 @@ final class StreamSession {
             term.node.send(shard.id(), new StreamMessage.StreamClosed(append.writerEpoch()));
         } else if (current && !changingOwner && append.sequence() == proposedSequence + 1) {
             if (term.log.getPendingBytes() >= MAX_PENDING_BYTES) {
-                responseMillis = term.node.getMonotonicMillis();
+                onAppendDropped();
                 return;
             }
             if (append.records().length > MAX_APPEND_BYTES) {

@@ -54,6 +54,10 @@ final class RequestForwarder {
             onResponse.accept(IngressResponse.createFailure(
                     Outcome.UNAVAILABLE, "service " + host.self.service() + " is not part of the cluster"));
             return;
+        } else if (host.topology.isRetired(owner.service())) {
+            onResponse.accept(IngressResponse.createFailure(
+                    Outcome.INVALID_REQUEST, "service " + owner.service() + " is retired"));
+            return;
         }
         HostedShard local = findHostedShard.apply(owner.id());
         if (local != null && local.shard.isServing()) {

@@ -60,6 +60,8 @@ public final class ShardHost {
     private final Set<Integer> requestedShardIds = new TreeSet<>();
     /** The shards whose stores are being opened or deleted. */
     private final Set<Integer> busyShardIds = new HashSet<>();
+    /** The shards whose stores could not be opened at the last attempt. */
+    private final Set<Integer> failedShardIds = new HashSet<>();
     /** The counts of the shards that are no longer hosted. */
     private final Map<Counter, Long> earlierCounts = new EnumMap<>(Counter.class);
 
@@ -257,7 +259,7 @@ public final class ShardHost {
             host.topology = host.topology.withChanges(update.layoutChanges());
             var layout = new StreamMessage.LayoutUpdate(update.layoutChanges(), false);
             shards.values().stream()
-                    .filter(hosted -> hosted.shard.isStandby())
+                    .filter(hosted -> !hosted.shard.isOwner())
                     .forEach(hosted -> hosted.onMessage(senderNodeId, layout));
         }
         if (placement.onUpdate(senderNodeId, update)) {
@@ -272,7 +274,7 @@ public final class ShardHost {
 
     private PlacementMessage.Readiness prepareTakeover(int shardId) {
         HostedShard hosted = shards.get(shardId);
-        if (host.stopping || !NodeIds.isShard(shardId)) {
+        if (host.stopping || !NodeIds.isShard(shardId) || failedShardIds.contains(shardId)) {
             return PlacementMessage.Readiness.UNAVAILABLE;
         }
         requestedShardIds.add(shardId);
@@ -341,6 +343,7 @@ public final class ShardHost {
                     .submit(
                             () -> stores.openStores(shardId),
                             opened -> {
+                                failedShardIds.remove(shardId);
                                 busyShardIds.remove(shardId);
                                 ShardOptions options = host.options.withFeedMemoryBytes(
                                         host.options.feedMemoryBytes() / GUEST_FEED_DIVISOR);
@@ -349,7 +352,10 @@ public final class ShardHost {
                                 shards.put(shardId, hosted);
                                 hosted.shard.startAsStandby();
                             },
-                            error -> onStoreFailure(shardId, error));
+                            error -> {
+                                failedShardIds.add(shardId);
+                                onStoreFailure(shardId, error);
+                            });
         }
     }
 

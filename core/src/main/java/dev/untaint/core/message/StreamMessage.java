@@ -61,6 +61,7 @@ public sealed interface StreamMessage extends ShardMessage {
      *
      * @param idLimitMillis no earlier owner created an id with a later time
      * @param lineage its last branch is the new owner's, and starts at {@code writerEpoch}
+     * @param layoutChanges the group's layout, which has the receivers of all pending sends
      */
     @Tag(1)
     record StreamOpened(
@@ -71,7 +72,8 @@ public sealed interface StreamMessage extends ShardMessage {
             long endPosition,
             long idLimitMillis,
             long clusterTimeMillis,
-            Lineage lineage)
+            Lineage lineage,
+            List<LayoutChange> layoutChanges)
             implements FromGroup {}
 
     /**

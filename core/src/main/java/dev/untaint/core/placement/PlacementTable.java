@@ -45,6 +45,10 @@ public final class PlacementTable {
         return entry == null ? Assignment.createInitial(shardId) : entry.value;
     }
 
+    public Stream<Assignment> streamAssignments() {
+        return assignments.values().stream().map(Versioned::value);
+    }
+
     public void putMember(Member member) {
         version = version.next();
         members.put(member.nodeId(), new Versioned<>(version.sequence(), member));

@@ -14,7 +14,6 @@ import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.StepException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +123,7 @@ final class Ingress {
     }
 
     private void accept(IngressRequest request, Consumer<IngressResponse> onResponse, @Nullable Forwarded forwarded) {
-        ShardInfo owner = Objects.requireNonNull(context.topology.findOwner(context.info.service(), request.key()));
+        ShardInfo owner = context.topology.findOwner(context.info.service(), request.key());
         HandlerInfo handler;
         try {
             handler = request.validate(context.info.service(), context.code, context.options.limits());
@@ -137,7 +136,7 @@ final class Ingress {
                     IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
         } else if (!budget.hasCapacity(request.input().length)) {
             refuse(onResponse, "too many requests in progress");
-        } else if (owner.id() == context.info.id() || forwarded != null) {
+        } else if (owner == null || owner.id() == context.info.id() || forwarded != null) {
             // The sender's layout may be newer than this shard's. If it is older, admission redirects the request.
             admit(request, handler, onResponse, forwarded);
         } else {

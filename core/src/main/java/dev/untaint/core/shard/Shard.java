@@ -517,6 +517,7 @@ public final class Shard {
             // The history that is lost may have changed the layout. The first directive brings the present one.
             context.topology = context.topology.withChanges(List.of());
         }
+        adoptLayout(opened.layoutChanges());
         session.open(opened, noOwnerBetween ? 0 : opened.idLimitMillis());
     }
 

@@ -206,7 +206,8 @@ final class FakeGroup {
                 records.size(),
                 idLimitMillis,
                 process.getWallMillis(),
-                lineage));
+                lineage,
+                List.of()));
         if (feed == null) {
             sendDirective();
         } else {

@@ -51,6 +51,11 @@ public final class StoreDirectory implements ShardStores, AutoCloseable {
             throw new IllegalStateException("the stores in " + dataDirectory + " are closed");
         }
         closeStores(shardId);
+        try {
+            Files.createDirectories(getDirectory(shardId));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot create " + getDirectory(shardId) + ": " + e, e);
+        }
         RocksStore state = openStore(shardId, "store");
         RocksStore feeds = openStore(shardId, "feed");
         feeds.wipe();

@@ -15,6 +15,7 @@ import dev.untaint.server.admin.cluster.ClusterEndpoints;
 import dev.untaint.server.admin.cluster.HistoryEndpoints;
 import dev.untaint.server.admin.cluster.LayoutEndpoints;
 import dev.untaint.server.admin.cluster.LossEndpoints;
+import dev.untaint.server.admin.cluster.PlacementEndpoints;
 import dev.untaint.server.admin.cluster.ThroughputEndpoint;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -150,6 +151,7 @@ public final class AdminServer implements AutoCloseable {
         new ClusterEndpoints(services).register(routes);
         new HistoryEndpoints(services).register(routes);
         new ThroughputEndpoint(services).register(routes);
+        new PlacementEndpoints(services.local(), services.routing()).register(routes);
         new LayoutEndpoints(services.local(), services.routing(), cluster).register(routes);
         routes.exception(HttpResponseException.class, this::respondWithError);
         routes.exception(Exception.class, this::respondWithError);

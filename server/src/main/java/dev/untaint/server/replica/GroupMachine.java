@@ -63,6 +63,8 @@ final class GroupMachine extends HostedMachine<LogGroup> {
         boolean refused = hasRecords && history.getProblem() != null;
         if (!refused) {
             deliverMessage(group -> group.onMessage(senderNodeId, message));
+        } else {
+            deliverMessage(group -> group.onAppendDropped(senderNodeId));
         }
     }
 

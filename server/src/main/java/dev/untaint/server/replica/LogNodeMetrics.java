@@ -1,7 +1,11 @@
 package dev.untaint.server.replica;
 
 import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.PlacementState;
+import dev.untaint.core.coordinator.PlacementStatus;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.ShardReport;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaMetrics;
@@ -32,5 +36,18 @@ final class LogNodeMetrics {
                     statuses.stream().filter(status -> status.phase() == phase).count();
             page.addGauge("repairs", (double) count, "state", phase.name().toLowerCase(Locale.ROOT));
         }
+        addPlacement(page, coordinator.getPlacementStatus());
+    }
+
+    private static void addPlacement(MetricsPage page, PlacementStatus status) {
+        PlacementState.Snapshot state = status.state();
+        page.addCounter("shard_moves", (double) state.failoverCount(), "cause", "failover");
+        page.addCounter("shard_moves", (double) (state.moveCount() - state.failoverCount()), "cause", "handover");
+        page.addGauge("unserved_shards", (double) status.countShardsWithout(ShardReport.Role.SERVING));
+        page.addGauge("shards_without_standby", (double) status.countShardsWithout(ShardReport.Role.STANDBY));
+        page.addGauge("down_processes", (double) state.table().members().stream()
+                .filter(member -> member.state() == Member.State.ACTIVE
+                        && !status.reports().containsKey(member.nodeId()))
+                .count());
     }
 }

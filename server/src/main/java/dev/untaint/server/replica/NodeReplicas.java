@@ -26,6 +26,7 @@ import dev.untaint.replication.PeerTls;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaOptions;
 import dev.untaint.replication.StateMachineFactory;
+import dev.untaint.transport.JoinExchange;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
@@ -231,12 +233,19 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             }
         } else if (message instanceof InspectionMessage.Answer answer) {
             inspections.onAnswer(senderNodeId, answer);
-        } else if ((message instanceof StreamMessage.OpenStream || message instanceof StreamMessage.CheckReceipt)
+        } else if ((message instanceof StreamMessage.OpenStream
+                        || message instanceof StreamMessage.Follow
+                        || message instanceof StreamMessage.CheckReceipt)
                 && !losses.getStopReason(config.group()).isEmpty()) {
             context.send(senderNodeId, new StreamMessage.GroupStopped(losses.getStopReason(config.group())));
         } else if (groupMachine != null) {
             groupMachine.onMessage(senderNodeId, message);
         }
+    }
+
+    @Override
+    public void onJoin(JoinExchange.Request request, Consumer<JoinExchange.Response> respond) {
+        JoinHandler.handleRequest(request, host.getWrittenClusterFile(), context, findCoordinator(), respond);
     }
 
     @Override
@@ -344,6 +353,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         if (periodicCheck != null) {
             periodicCheck.cancel(false);
         }
+        replicas.forEach(replica -> replica.log.giveUpLeadership());
         replicas.forEach(replica -> replica.log.close());
     }
 

@@ -7,8 +7,9 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
+import java.util.stream.Stream;
 
-/** Adds log groups and shards and moves streams at random times, one change after another, and cancels a few. */
+/** Adds log groups, services and shards and moves streams at random times, one by one, and cancels a few. */
 public final class GrowthWorkload {
     private static final int MAX_CHANGES = 6;
     private static final long RETRY_MICROS = 150_000;
@@ -56,6 +57,16 @@ public final class GrowthWorkload {
         Topology topology = cluster.getDurableState().getTopology();
         ShardInfo source = events.drawElement(topology.getShards());
         int groupCount = topology.getGroupCount();
+        if (events.drawBoolean(0.15)) {
+            String service = "added" + cluster.getShardNodes().size();
+            return new LayoutChange.AddService(
+                    service,
+                    Stream.generate(() -> cluster.startShard(
+                                            service, events.getRandom().nextInt(groupCount))
+                                    .getInfo())
+                            .limit(2)
+                            .toList());
+        }
         if (events.drawBoolean(0.4)) {
             ShardNode node =
                     cluster.startShard(source.service(), events.getRandom().nextInt(groupCount));

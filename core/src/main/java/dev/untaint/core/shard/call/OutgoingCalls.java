@@ -166,6 +166,8 @@ public final class OutgoingCalls {
         if (owner == null) {
             limits.checkName("service name", service);
             throw new StepException(Outcome.INVALID_REQUEST, "unknown service " + service);
+        } else if (context.topology.isRetired(service)) {
+            throw new StepException(Outcome.INVALID_REQUEST, "service " + service + " is retired");
         }
         return owner;
     }

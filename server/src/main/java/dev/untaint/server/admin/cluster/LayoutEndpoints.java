@@ -1,6 +1,9 @@
 package dev.untaint.server.admin.cluster;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ConfigJson;
+import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LayoutState;
@@ -23,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The calls that show and change the layout. The coordinator answers them. A call that starts a change returns once
@@ -39,7 +44,14 @@ public final class LayoutEndpoints {
     private record ShardRequest(
             @Nullable String node, @Nullable String source) {}
 
-    private record ShardJson(String node, String service, int shard, int shardId, int logGroup, double keyShare) {}
+    /** {@code nodes} has the entries of a cluster file for all shards of the service. */
+    private record ServiceRequest(@Nullable List<JsonNode> nodes) {}
+
+    private record RetirementRequest(
+            @Nullable String service, @Nullable Boolean retired) {}
+
+    private record ShardJson(
+            String node, String service, int shard, int shardId, int logGroup, double keyShare, boolean retired) {}
 
     private record ChangeJson(String description, long copiedBytes, int handoverAttempts, String waitingFor) {}
 
@@ -64,6 +76,8 @@ public final class LayoutEndpoints {
         routes.post("/v1/layout/groups", createHandler(this::parseGroupRequest));
         routes.post("/v1/layout/moves", createHandler(this::parseMoveRequest));
         routes.post("/v1/layout/shards", createHandler(this::parseShardRequest));
+        routes.post("/v1/layout/services", createHandler(this::registerService));
+        routes.post("/v1/layout/retirements", createHandler(LayoutEndpoints::parseRetirementRequest));
         routes.post("/v1/layout/cancel", createHandler(_ -> new MetadataCommand.CancelLayoutChange()));
     }
 
@@ -111,6 +125,58 @@ public final class LayoutEndpoints {
         return new MetadataCommand.ChangeLayout(topology.createSplit(source.id(), node.toShardInfo()));
     }
 
+    /** Makes the service's processes members, so that no other host needs a new cluster file. */
+    private MetadataCommand registerService(Context context) {
+        List<ServiceNodeConfig> nodes =
+                requireMember("nodes", Json.readBody(context, ServiceRequest.class).nodes).stream()
+                        .map(LayoutEndpoints::parseNode)
+                        .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
+                        .toList();
+        if (nodes.isEmpty()
+                || IntStream.range(0, nodes.size())
+                        .anyMatch(index -> nodes.get(index).shard() != index
+                                || !nodes.get(index)
+                                        .service()
+                                        .equals(nodes.getFirst().service()))) {
+            throw ApiException.createInvalid("nodes must be the shards of one service, from 0 without gaps");
+        }
+        var change = new LayoutChange.AddService(
+                nodes.getFirst().service(),
+                nodes.stream().map(ServiceNodeConfig::toShardInfo).toList());
+        Topology topology = readStatus().topology();
+        if (!topology.hasService(change.service())) {
+            ClusterFile file = cluster.get();
+            try {
+                var _ = file.withAddedNodes(nodes.stream()
+                        .filter(node -> !file.nodes().contains(node))
+                        .map(NodeConfig.class::cast)
+                        .toList());
+            } catch (InvalidConfigException e) {
+                throw ApiException.createInvalid(String.valueOf(e.getMessage()));
+            }
+            nodes.forEach(node -> local.submit(
+                    context, "process.add", node.name(), node.host(), new MetadataCommand.SaveMember(node.toMember())));
+        }
+        return new MetadataCommand.ChangeLayout(change);
+    }
+
+    private static ServiceNodeConfig parseNode(JsonNode json) {
+        try {
+            if (ConfigJson.convert(json, NodeConfig.class) instanceof ServiceNodeConfig node) {
+                return node;
+            }
+        } catch (InvalidConfigException e) {
+            throw ApiException.createInvalid(String.valueOf(e.getMessage()));
+        }
+        throw ApiException.createInvalid("each of nodes must have the role service");
+    }
+
+    private static MetadataCommand parseRetirementRequest(Context context) {
+        RetirementRequest request = Json.readBody(context, RetirementRequest.class);
+        return new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(
+                requireMember("service", request.service), requireMember("retired", request.retired)));
+    }
+
     private ServiceNodeConfig getNode(String name) {
         return cluster.get().getServiceNodes().stream()
                 .filter(node -> node.name().equals(name))
@@ -130,6 +196,7 @@ public final class LayoutEndpoints {
         Map<Integer, String> names = new HashMap<>();
         cluster.get().getServiceNodes().forEach(node -> names.put(node.shardId(), node.name()));
         Topology topology = status.topology();
+        topology.getShards().forEach(shard -> names.putIfAbsent(shard.id(), shard.getName()));
         LayoutState.Transfer transfer = status.transfer();
         return new LayoutJson(
                 topology.getVersion(),
@@ -141,7 +208,8 @@ public final class LayoutEndpoints {
                                 shard.index(),
                                 shard.id(),
                                 shard.group(),
-                                topology.getKeyShare(shard.id())))
+                                topology.getKeyShare(shard.id()),
+                                topology.isRetired(shard.service())))
                         .toList(),
                 transfer == null
                         ? null
@@ -155,6 +223,9 @@ public final class LayoutEndpoints {
     private static String describeChange(LayoutChange change, Map<Integer, String> names) {
         return switch (change) {
             case LayoutChange.AddGroup(int group) -> "add log group " + group;
+            case LayoutChange.AddService added -> "add service " + added.service();
+            case LayoutChange.SetRetired(String service, boolean retired) ->
+                (retired ? "retire" : "reinstate") + " service " + service;
             case LayoutChange.MoveStream(int shardId, int group) ->
                 "move " + names.get(shardId) + " to log group " + group;
             case LayoutChange.SplitShard split ->

@@ -1,0 +1,37 @@
+package dev.untaint.config;
+
+import dev.untaint.core.cluster.ProtocolVersions;
+import dev.untaint.core.placement.Member;
+import java.net.URI;
+import java.util.List;
+
+/** A node that runs a service's code. */
+public sealed interface ServiceProcessConfig extends NodeConfig permits ServiceNodeConfig, JoinedNodeConfig {
+    String service();
+
+    URI httpUrl();
+
+    @Override
+    default URI getBaseUrl() {
+        return httpUrl();
+    }
+
+    @Override
+    default List<Integer> getPorts() {
+        return List.of(port(), httpUrl().getPort());
+    }
+
+    /** The failure domain is the host. */
+    default Member toMember() {
+        return new Member(
+                getNodeId(),
+                name(),
+                service(),
+                host(),
+                port(),
+                httpUrl().toString(),
+                host(),
+                ProtocolVersions.SUPPORTED.max(),
+                Member.State.ACTIVE);
+    }
+}

@@ -1,0 +1,78 @@
+import { getJson } from "../lib/api.js";
+import { createAsyncView } from "../ui/async-view.js";
+import { createBadge, createCard, createDescriptionList, createHeading } from "../ui/layout.js";
+import { SERVICE_COLUMN, TIME_COLUMN, createCountColumn, createTable, createTextColumn } from "../ui/table.js";
+import { formatCount, renderText } from "../ui/text.js";
+
+/** @type {Column<Api.PlacedShard>[]} */
+const SHARD_COLUMNS = [
+  createTextColumn("Shard", "name"),
+  { title: "State", render: (shard) => createBadge(shard.serving ? "serving" : "down") },
+  createTextColumn("Owner", "owner"),
+  {
+    title: "Standby",
+    render: (shard) => [
+      renderText(shard.standby),
+      shard.standby !== null && !shard.standby_current && [" ", createBadge("not_ready")],
+    ],
+  },
+  createTextColumn("Moving to", "moving_to"),
+  createCountColumn("Calls per second", "calls_per_second"),
+];
+
+/** @type {Column<Api.ServiceProcess>[]} */
+const PROCESS_COLUMNS = [
+  createTextColumn("Process", "name"),
+  SERVICE_COLUMN,
+  createTextColumn("Host", "host"),
+  { title: "Health", render: (process) => createBadge(process.health) },
+  { title: "State", render: (process) => createBadge(process.state) },
+  { title: "Serves", render: (process) => renderNames(process.served_shards) },
+  { title: "Stands by for", render: (process) => renderNames(process.standby_shards) },
+];
+
+/** @type {Column<Api.ShardMove>[]} */
+const MOVE_COLUMNS = [
+  TIME_COLUMN,
+  createTextColumn("Shard", "shard"),
+  createTextColumn("From", "from"),
+  createTextColumn("To", "to"),
+  { title: "Cause", render: (move) => createBadge(move.cause) },
+];
+
+/** @param {string[]} names */
+function renderNames(names) {
+  return renderText(names.length === 0 ? null : names.join(", "));
+}
+
+/** What is down comes first. @param {Api.Placement} placement */
+function renderPlacement({ shards, processes, moves, failover_count }) {
+  const sortedShards = shards.toSorted((left, right) => Number(left.serving) - Number(right.serving));
+  const sortedProcesses = processes.toSorted(
+    (left, right) => Number(left.health === "up") - Number(right.health === "up"),
+  );
+  return [
+    createDescriptionList("metrics", {
+      "Shards down": formatCount(shards.filter((shard) => !shard.serving).length),
+      "Shards without a standby": formatCount(shards.filter((shard) => !shard.standby_current).length),
+      "Processes down": formatCount(processes.filter((process) => process.health === "down").length),
+      Failovers: formatCount(failover_count),
+    }),
+    createCard("Last moves", null, createTable(MOVE_COLUMNS, moves.slice(0, 20), "No shard has moved.")),
+    createCard("Shards", null, createTable(SHARD_COLUMNS, sortedShards, "The cluster has no shards.")),
+    createCard("Processes", null, createTable(PROCESS_COLUMNS, sortedProcesses, "No process has started yet.")),
+  ];
+}
+
+/** @param {PageContext} context */
+export function renderPlacementPage({ signal }) {
+  return [
+    createHeading("Placement", "Which process serves each shard, and which one takes over if it fails."),
+    createAsyncView(
+      signal,
+      () => getJson("/placement", {}, signal),
+      renderPlacement,
+      () => true,
+    ),
+  ];
+}
