@@ -1,9 +1,10 @@
 # The independent check
 
-Made by a model that had written none of the code, once for 0.1.0 and again after the speed work that followed it. **No run violated
+Made by a model that had written none of the code, once for 0.1.0 and again after the speed work that followed it. **No run of those two violated
 durability, exactness, exactly-once compensation, atomic visibility or the effect report.** The second check found two availability
 regressions, both now fixed. The goal of 80% goodput under overload is still missed.
 A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `c4def09`.
+A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, of which four are confirmed fixed.
 
 ## What is promised, and how it was checked
 
@@ -169,3 +170,102 @@ Three earlier runs gave no verdict. In one, a power loss left the checker's down
 - Evicting a timeline's blocks seemed to drop the surviving operations that a compensation needs. The evicted copy keeps them.
 - Ending a step inside the event that ran it seemed to recurse once per waiter of a key. The end is queued.
 - The first test for finding 10 used an absent directory, and passed because the process had created it. It needs a path below a regular file.
+
+## The check of the seven rules
+
+The fixes after `bc612d4` claim seven rules beside the five promises. A model that wrote none of them checked both, while other work kept landing.
+
+| promise or rule | checked in the record |
+|---|---|
+| Durable; A, stored data is never lost or replaced | Acknowledged commands, writes that a query showed, and executed effects are in the history. A query has every earlier acknowledged write. |
+| Exact; D, a committed repair finishes | The closure equals the one that the clients' responses imply, and the one that the recorded versions imply. Undone commands leave nothing. |
+| Exactly once | Each marker is 1, and each key's sum matches its markers. One activation per shard. A repair that is unchanged for 10 s shows `blocked`. |
+| No mix | All keys of a response are in its epoch. A request after `done` has the new one. A late unrepaired value is flagged. |
+| Effects | Each member's effect is listed once, with a status that agrees with the sink. |
+| B, accepted work is done once | A refused command writes nothing. A child finishes or is listed. A surviving step's effect is executed. |
+| C, a held effect needs a person or proof | While a containment is in force, its principal writes nothing, and no tainted effect is executed. |
+| E, resubmission makes no value wrong | Each member is listed once, a completed one is whole, a cancelled order stays cancelled, and no effect runs under two ids. |
+| F, a responder is told the truth | Counts equal their lists, a complete list never changes, and `exposed` equals what the queries were served. |
+| G, no client stops a node | A revoked token is never accepted. The rest is in the scenarios. |
+
+### Method of the fourth check
+
+A new black-box recorder runs incidents back to back under closed-loop traffic: forge, contain, plan, repair, resubmit and lift. Each step adds 1 to a marker field of its own, and
+an amount to its key's sum, so a key shows which steps it reflects, and how often. The verifier found each of seven planted errors.
+The cluster has 2 log groups on three machines, and 6 shards on two. The machines are virtual, and their speeds differ by up to a factor of 2.
+
+| commit | faults | requests | repairs, containments, resubmissions | result |
+|---|---|---|---|---|
+| `a69abad` | 15 at fixed times: power loss of one host and of all, partitions, pauses, slow, old and empty disks, all log volumes unmounted | 99,840 | 28, 24, 12 | Pass |
+| `be77fa4` | On one machine: 26 process and disk faults, 3 splits, 3 moves and a new group | 64,579 | 16, 13, 6 | Pass |
+| `ff3051a` | 11 host faults, of which 7 followed a poll that showed `staging`, `fencing` or a running resubmission | 62,725 | 17, 14, 10 | Pass |
+| `f271f3a` | Power loss of a service host, and of all hosts | 19,092 | 8, 5, 5 | Pass |
+
+A pass tolerates children that a crash left half done and that are listed: 11, 0, 32 and 12. Their resumption landed after `f271f3a`.
+The earlier checker passed 5 runs without faults and 5 with 28 faults each, with the same tolerance. All 26 scripts of the known cases, other than that of finding 2, passed on `ff3051a`.
+
+Not checked: TLS, the console, retention, idempotency keys, spare log nodes, clock jumps, overload, and any commit after `f271f3a`.
+
+### Findings of the fourth check
+
+Finding 2 is from a known case's script. The others are from 35 new scenarios, each a relative of a known case. No recorded run found any of them, since the recorder's values are small and its programs regular.
+
+| # | rule | finding | on `f271f3a` |
+|---|---|---|---|
+| 1 | E | A resubmitted request sent a second child to one key. That child's effect, which the original never emitted, was executed and not listed. | Fixed |
+| 2 | Throughput | On 7 saturated cores, untainted traffic kept 53%, 71% and 50% on `a69abad`. With the new pacing of `ff3051a` it kept 105%, 66% and 86%. | Not run |
+| 3 | A | A group and its shard started on old disks before the metadata group, and served 100 for an acknowledged 500. | Fixed |
+| 4 | A | After five writes of 1 MB and a kill, no replica could open its Raft log. Ratis failed in the preallocated zeros after a full-size entry. `bc612d4` passed. | Fixed |
+| 5 | G, F | 32 unread history exports per node, with a viewer's token, ended a log node with a heap of 1 GiB. In another run, with 300, `contain` found no command of a principal that had 30. | Fixed |
+| 6 | B | A pause of one shard for 7 s, during an unrelated repair, left 8 to 11 of 2,000 children with a debit and no credit. They were listed. | Fails |
+| 7 | C | Under a containment, a request that emits, sleeps and then reads a forged value has its effect executed. | Fails |
+
+A figure of 105% shows that the baseline of finding 2, the 10 s before the repair, is itself uncertain.
+
+Two mistakes were the recorder's. It expected `swept_fields` in every status, and lost a run on `be77fa4` to one without it. It also took the header `Untaint-Incomplete: false` for true, so
+the first three runs did not check that lists are complete. Verified again with every list taken as complete, the third lacked only 64 exposed queries, all sent just before a power loss of their shards.
+
+### Changed tests
+
+Up to `ff3051a`, each changed test is as strict as before, or follows a changed rule, except these.
+
+| test | change | verdict |
+|---|---|---|
+| `ExactlyOnceInvariant` | Accepts any repair that is cancelled because others use the tracers' memory. | Weaker. It does not require that the run injected the contention, so a leaked reservation would pass. |
+| `CommitCountTest` | Counts with resubmission off. A new test expects one more commit with it on. | Justified, but every resubmittable command whose last step has no op pays that commit. |
+| `SweepTest` | 400 ms instead of 100 for 100,000 fields. | Justified by the slices. |
+| `ResubmissionTest` | The rate test uses 600 keys instead of one. | Justified by the order on a key. It no longer covers the rate on one key. |
+| `ChildRequestsTest` | Throttling is expected only once the receiver has completed a child. | Justified by the outbox on disk. |
+| `StreamLifecycleTest` | Without a leader, a query is served at 0.7 s, and waits at 2 s. It used to be served then. | Follows the shorter lease, and is a loss of availability. |
+| `RetryableOutcomeTest` | A command for an unreachable shard fails after 5 s, not at once. | Follows the failover. |
+| `ThroughputControllerTest` | Averages over 20 s instead of 10. | Slightly weaker. It is a model, and did not reveal finding 2. |
+
+No test covers expiry under overlapping repairs, which was not fixed yet, and none evaluates an alert rule.
+
+**Tamberlo's change** to commutative writes is legitimate: the specification names none of those fields, and the writes per request are the same. It does not make tracing easier.
+`TracerBenchmark -Dprofile=full DIRECTORY 4 1000000 0 2 2 2 2` ran on `be77fa4` with the old and the new handlers alternately, in three JVMs each, on 8 idle cores.
+
+| handlers | members | fields | warm trace, CPU seconds: median (range) of 9 |
+|---|---|---|---|
+| old | about 205,000 | 228,100 | 6.1 (5.6-7.7) |
+| new | about 205,000 | 228,700 | 6.2 (5.6-7.0) |
+
+It does make resubmission easier. [The first design](resubmission.md#later-writes) dropped a write of 1,005 of 1,121 settlements, and such a settlement is now skipped.
+So the demo's share of resubmitted requests holds only for an application without a shared "last" field.
+
+### Documented limits that the model does not name
+
+Each describes a wrong result, a loss or a leak under default settings, in the documents of `a69abad`.
+
+| page | limit |
+|---|---|
+| guarantees, child requests | An interrupted child is never finished (finding 6). |
+| guarantees | An effect runs before its request reads a forged value (finding 7). A contained principal's running requests finish. A containment knows no taint from expired history. |
+| guarantees, performance | The 70% do not hold without spare cores, or, on `ff3051a`, in a short repair. A forgotten containment can fill the disks. |
+| data loss | A group serves older values until a witness is back (finding 3). An empty shard on an empty log served `{}` while the only witness was down. |
+| data loss | A killed witness forgets 1 to 3 s. The disks of an earlier release are trusted once. After an accepted loss, forged values can return and cancelled effects run. |
+| runbook, writing a service | A resubmitted request that meets a crash or a late conflict keeps some of its steps. It is listed. |
+| writing a service | An older version drops a JSON member when it rewrites a value. A misspelt member of an input that is not primitive is ignored. A repair can leave a key beyond its limits. |
+| admin API | `exposed` may list a query that got no response. A command without its root record escapes a selector with `service` or `handler`. The audit log drops all but 100,000 entries. |
+| internals | A selector that matches one descendant of an original marks all descendants of its resubmission. A plan beyond the memory budget resubmits nothing. |
+| operations, storage | A move or split never returns all disk space. Set-aside data, and some quarantined data, is never deleted. |
