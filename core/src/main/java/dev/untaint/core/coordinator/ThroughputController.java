@@ -4,6 +4,8 @@ import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.LiveLoad.Totals;
 import dev.untaint.core.repair.WorkShare;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Slows the work of repairs so that the cluster's clients lose at most {@link #TARGET_LOSS} of their throughput over
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * demand itself has fallen in that proportion, which is no loss.
  */
 final class ThroughputController {
+    private static final Logger LOG = LoggerFactory.getLogger(ThroughputController.class);
+    private static final long LOG_INTERVAL_MILLIS = 3_000;
+
     /** The promised limit is 0.3. The rest covers the error of the baseline, and the excess at the repair's end. */
     private static final double TARGET_LOSS = 0.21;
 
@@ -58,6 +63,7 @@ final class ThroughputController {
     private final long startMillis;
     private @Nullable LiveLoad previousLoad;
     private long updateMillis;
+    private long logMillis;
     private double excessSeconds;
     private double actualLatency;
     private double expectedLatency;
@@ -67,6 +73,7 @@ final class ThroughputController {
 
     ThroughputController(long nowMillis) {
         startMillis = nowMillis;
+        logMillis = nowMillis;
         updateMillis = nowMillis;
     }
 
@@ -84,6 +91,17 @@ final class ThroughputController {
         excessSeconds += lossSeconds - target * seconds;
         calibrateDemand(lossSeconds, seconds);
         excessSeconds = Math.clamp(excessSeconds, MIN_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
+        if (excessSeconds > 0 && nowMillis - logMillis >= LOG_INTERVAL_MILLIS) {
+            logMillis = nowMillis;
+            LOG.info(
+                    "Repairs work at {}% of their speed; clients have kept {}% of {} requests/s ({}% attainable)",
+                    getShare().permille() / 10,
+                    100
+                            * load.actual().requestCount()
+                            / Math.max(1, load.expected().requestCount()),
+                    load.baselineRate(),
+                    Math.round(100 * attainableFraction));
+        }
     }
 
     private double estimateLossSeconds(LiveLoad previous, LiveLoad load, double seconds) {
