@@ -1,41 +1,50 @@
 package dev.untaint.history;
 
 import dev.untaint.core.history.CorruptHistoryException;
-import java.io.IOException;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A file whose body is the frames of its range, so a record's offset gives its position in the file. */
+/** The frames of a range, in arrival order. Version 2 has {@link CompressedFrames}; the body of version 1 is the frames. */
 final class DataFile extends HistoryFile implements FrameSource {
     static final String EXTENSION = "data";
 
+    /** Most frames fit. */
+    private static final int PREFETCHED_BYTES = 256;
+
+    private final @Nullable CompressedFrames compressedFrames;
+
     DataFile(MappedFile file, long startOffset, long endOffset) {
         super(file, startOffset, endOffset);
-        if (file.getBodyBytes() != endOffset - startOffset) {
+        compressedFrames = isVersion1() ? null : new CompressedFrames(file, startOffset, endOffset);
+        if (isVersion1() && file.getBodyBytes() != endOffset - startOffset) {
             throw new CorruptHistoryException(file.getPath() + " has " + file.getBodyBytes() + " bytes of frames");
         }
     }
 
-    /** Concatenates consecutive sources. */
-    static void write(FileOutput output, List<? extends FrameSource> sources) throws IOException {
-        byte[] buffer = new byte[FileOutput.BUFFER_BYTES];
-        FileOutput.Section body = output.createSection(0);
-        for (FrameSource source : sources) {
-            for (long offset = source.getStartOffset(); offset < source.getEndOffset(); offset += buffer.length) {
-                int length = (int) Math.min(buffer.length, source.getEndOffset() - offset);
-                source.copyTo(offset, buffer, 0, length);
-                body.getWriter().writeRaw(buffer, 0, length);
-            }
-        }
-        body.flush();
+    @Nullable CompressedFrames getCompressedFrames() {
+        return compressedFrames;
     }
 
-    @Override
-    public void prefetch(long fromOffset, long toOffset) {
-        getFile().prefetch(fromOffset - getStartOffset(), toOffset - getStartOffset());
+    /** Starts the read that {@link #prefetchFrame} waits for. */
+    void prefetchLocation(long offset) {
+        if (compressedFrames != null) {
+            compressedFrames.prefetchEntries(offset);
+        }
+    }
+
+    void prefetchFrame(long offset) {
+        if (compressedFrames != null) {
+            compressedFrames.prefetchPage(offset);
+        } else {
+            getFile().prefetch(offset - getStartOffset(), offset - getStartOffset() + PREFETCHED_BYTES);
+        }
     }
 
     @Override
     public void copyTo(long offset, byte[] target, int targetOffset, int length) {
-        getFile().copyTo(offset - getStartOffset(), target, targetOffset, length);
+        if (compressedFrames != null) {
+            compressedFrames.copyTo(offset, target, targetOffset, length);
+        } else {
+            getFile().copyTo(offset - getStartOffset(), target, targetOffset, length);
+        }
     }
 }

@@ -41,7 +41,7 @@ final class FileDirectory {
     }
 
     DataFile createDataFile(List<? extends FrameSource> sources) throws IOException {
-        return create(DataFile.EXTENSION, sources, output -> DataFile.write(output, sources), DataFile::new);
+        return create(DataFile.EXTENSION, sources, output -> CompressedFrames.write(output, sources), DataFile::new);
     }
 
     /** {@code inputs} gives the postings of the consecutive {@code ranges}. */
@@ -79,9 +79,7 @@ final class FileDirectory {
             throws IOException {
         for (int index = 1; index < boundaries.length; index++) {
             String name = HistoryFile.createName(extension, boundaries[index - 1], boundaries[index]);
-            if (extension.equals(IndexRun.EXTENSION) && Files.notExists(source.resolve(name))) {
-                name = HistoryFile.createName(IndexRun.VERSION_1_EXTENSION, boundaries[index - 1], boundaries[index]);
-            }
+            name = Files.notExists(source.resolve(name)) ? HistoryFile.createVersion1Name(name) : name;
             Path path = Files.createLink(directory.resolve(name), source.resolve(name));
             files.add(open(path, boundaries[index - 1], boundaries[index], constructor));
         }

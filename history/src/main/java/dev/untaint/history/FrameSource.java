@@ -10,8 +10,5 @@ package dev.untaint.history;
 interface FrameSource extends OffsetRange {
     int MAX_HEADER_BYTES = 17;
 
-    /** Starts reading a range from the disk. It may extend beyond the end offset. */
-    void prefetch(long fromOffset, long toOffset);
-
     void copyTo(long offset, byte[] target, int targetOffset, int length);
 }

@@ -19,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  *       | the header's position (8) |
  * </pre>
  *
- * <p>The extension gives the version. A run of version 1 has no columns, until {@link RunUpgrader} replaces it.
+ * <p>A run of version 1 has no columns, until {@link RunUpgrader} replaces it.
  */
 final class IndexRun extends HistoryFile implements PostingSource {
-    static final String EXTENSION = "v2.index";
-    static final String VERSION_1_EXTENSION = "index";
+    static final String EXTENSION = "index";
 
     private record Header(long startOffset, long endOffset, List<SectionHeader> sections) {}
 
@@ -38,9 +37,7 @@ final class IndexRun extends HistoryFile implements PostingSource {
         long limit = file.getBodyBytes() - Long.BYTES;
         ByteReader reader = new ByteReader(file.readBytes(file.getLong(limit), limit));
         Header header = HEADER_CODEC.read(reader);
-        boolean isVersion1 =
-                file.getPath().getFileName().toString().equals(createName(VERSION_1_EXTENSION, startOffset, endOffset));
-        columns = isVersion1 ? null : new Columns(file, COLUMNS_CODEC.read(reader));
+        columns = isVersion1() ? null : new Columns(file, COLUMNS_CODEC.read(reader));
         if (header.startOffset != startOffset || header.endOffset != endOffset) {
             throw new CorruptHistoryException(
                     file.getPath() + " has offsets " + header.startOffset + " to " + header.endOffset);

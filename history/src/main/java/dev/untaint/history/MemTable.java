@@ -95,9 +95,6 @@ final class MemTable implements FrameSource, PostingSource {
     }
 
     @Override
-    public void prefetch(long fromOffset, long toOffset) {}
-
-    @Override
     public void copyTo(long offset, byte[] target, int targetOffset, int length) {
         System.arraycopy(frames, (int) (offset - startOffset), target, targetOffset, length);
     }

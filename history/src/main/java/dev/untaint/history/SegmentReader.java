@@ -18,9 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the frames and postings of a {@link Catalog} without locks. One thread uses it at a time. */
 final class SegmentReader implements HistoryReader {
-    /** Most frames fit. */
-    private static final int PREFETCH_BYTES = 256;
-
+    private static final int INITIAL_BUFFER_BYTES = 512;
     /** A fold reads a record once for each of its fields, so frames above this size are cached. */
     private static final int MAX_UNCACHED_FRAME_BYTES = 64 << 10;
 
@@ -33,7 +31,7 @@ final class SegmentReader implements HistoryReader {
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
-    private byte[] buffer = new byte[2 * PREFETCH_BYTES];
+    private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     /** The loaded frame: {@link #buffer}, or one of {@link #largeFrames}. */
     private byte[] frame = buffer;
 
@@ -154,12 +152,20 @@ final class SegmentReader implements HistoryReader {
 
     @Override
     public void prefetch(LongArrayList offsets, int fromIndex, int toIndex) {
-        for (int index = fromIndex; index < toIndex; index++) {
-            long offset = offsets.getLong(index);
-            FrameSource source = catalog.getVersion().findFrameSource(offset);
-            if (source != null) {
-                source.prefetch(offset, offset + PREFETCH_BYTES);
+        Version version = catalog.getVersion();
+        try {
+            for (int index = fromIndex; index < toIndex; index++) {
+                if (version.findFrameSource(offsets.getLong(index)) instanceof DataFile file) {
+                    file.prefetchLocation(offsets.getLong(index));
+                }
             }
+            for (int index = fromIndex; index < toIndex; index++) {
+                if (version.findFrameSource(offsets.getLong(index)) instanceof DataFile file) {
+                    file.prefetchFrame(offsets.getLong(index));
+                }
+            }
+        } catch (IllegalStateException error) {
+            catalog.requireNewVersion(version, error);
         }
     }
 

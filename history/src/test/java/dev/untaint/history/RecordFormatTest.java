@@ -86,7 +86,7 @@ class RecordFormatTest {
         }
         Files.delete(checkpoint.resolve("history-snapshots-manifest"));
         assertThat(digestFiles(checkpoint))
-                .isEqualTo("dac5707b54e87cef6560fd8cee4a20e3d5dfd0ec1712fb63ac9e977fbdc93e74");
+                .isEqualTo("921a22290d7e496bae0682ab5bac863e72e1937675714d440ef37e51bd710568");
         Version1Runs.convertCheckpoint(checkpoint);
         assertThat(digestFiles(checkpoint))
                 .isEqualTo("2760f3721b082203841c62834df33810dc405715092c20eca4c865b9c01420e7");

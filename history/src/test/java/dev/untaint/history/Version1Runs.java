@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** Rewrites the index runs of a checkpoint in version 1, which indexes fields and has no columns. */
+/** Rewrites the bodies of a checkpoint's files in version 1, which has no compression and no columns. */
 final class Version1Runs {
     private Version1Runs() {}
 
@@ -22,9 +22,7 @@ final class Version1Runs {
         for (IndexRun run : catalog.getVersion().getIndexRuns()) {
             PostingSorter sorter = new PostingSorter(indexRecords(new SegmentReader(catalog), run));
             Function<IndexType, SortedPostings> stored = MergingCursor.mergeRuns(List.of(run));
-            String name =
-                    HistoryFile.createName(IndexRun.VERSION_1_EXTENSION, run.getStartOffset(), run.getEndOffset());
-            try (FileOutput output = new FileOutput(checkpoint.resolve(name))) {
+            try (FileOutput output = replaceFile(checkpoint, run)) {
                 IndexRun.write(
                         output,
                         run.getStartOffset(),
@@ -33,9 +31,22 @@ final class Version1Runs {
                         null);
                 output.finish();
             }
-            Files.delete(checkpoint.resolve(run.getFile().getPath().getFileName()));
+        }
+        for (DataFile file : catalog.getVersion().getFiles(DataFile.class)) {
+            byte[] frames = new byte[(int) (file.getEndOffset() - file.getStartOffset())];
+            file.copyTo(file.getStartOffset(), frames, 0, frames.length);
+            try (FileOutput output = replaceFile(checkpoint, file)) {
+                output.write(0, frames, frames.length);
+                output.finish();
+            }
         }
         files.forEach(file -> file.getFile().close());
+    }
+
+    private static FileOutput replaceFile(Path checkpoint, HistoryFile file) throws IOException {
+        String name = file.getFile().getPath().getFileName().toString();
+        Files.delete(checkpoint.resolve(name));
+        return new FileOutput(checkpoint.resolve(HistoryFile.createVersion1Name(name)));
     }
 
     private static MemTable indexRecords(SegmentReader reader, IndexRun run) {
