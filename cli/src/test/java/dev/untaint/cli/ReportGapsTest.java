@@ -7,14 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.BeforeEachCallback;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import tools.jackson.databind.JsonNode;
 
 /** What a report says while a shard is down, and after it is back. */
@@ -22,9 +21,11 @@ class ReportGapsTest extends MarketplaceTestBase {
     private static final int KEY_COUNT = 12;
 
     /** A file in place of the directory for other shards' stores keeps ledger-1 from taking over ledger-0. */
-    @RegisterExtension
-    final BeforeEachCallback takeoverBlocker = _ -> Files.createFile(
-            Files.createDirectories(directory.resolve("data/ledger-1")).resolve("shards"));
+    @Override
+    void prepareClusterDirectory(Path clusterDirectory) throws IOException {
+        Files.createFile(Files.createDirectories(clusterDirectory.resolve("data/ledger-1"))
+                .resolve("shards"));
+    }
 
     @Test
     @Timeout(300)
