@@ -10,6 +10,7 @@ import dev.untaint.core.message.CopyCursor;
 import dev.untaint.core.message.CopyPage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,7 @@ final class CopySource {
             memberCount += batches.get(endBatch).size();
         }
         return new CopyPage.ClosurePart(
-                closure.withContent(batches.subList(firstBatch, endBatch), 0, 0), endBatch == batches.size());
+                closure.withContent(batches.subList(firstBatch, endBatch), 0, 0).withBases(FoldBases.NONE),
+                endBatch == batches.size());
     }
 }

@@ -185,7 +185,8 @@ final class GroupLayout {
                         state.getCommitsAfter(0),
                         streamState,
                         stored,
-                        state.getStreamLineages().get(shardId)));
+                        state.getStreamLineages().get(shardId),
+                        shardId < 0 ? List.of() : state.listBases(topology, shardId)));
         setTopology(topology.withNextChange(change));
     }
 
@@ -256,6 +257,7 @@ final class GroupLayout {
                 appendRecord(copy, stream.endPosition(), empty, timeMillis);
             }
             int shardId = getTargetShardId(change);
+            state.addBases(shardId, handover.bases());
             boolean moved = shardId == source.shardId();
             state.putStream(moved ? stream : stream.createSplitStream(shardId, handover.commits()));
             if (moved && handover.lineage() != null) {

@@ -250,7 +250,6 @@ final class GroupLeader {
                 TraceRun run = participant.findRun(exchanged.runId());
                 if (run != null) {
                     run.onExchangeMessage(NodeIds.getGroup(senderNodeId), exchanged);
-                    term.loop.requestRun();
                 }
             }
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);

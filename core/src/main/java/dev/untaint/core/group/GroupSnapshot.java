@@ -45,14 +45,15 @@ public record GroupSnapshot(
             List.of(),
             List.of());
 
-    public GroupSnapshot withCommitted(List<PreparedRepair> repairs) {
+    public GroupSnapshot withClosures(
+            List<PreparedRepair> repairs, @Nullable PreparedRepair undecided, List<MemberBatch> batches) {
         return new GroupSnapshot(
                 streams,
                 commits,
                 repairs,
-                prepared,
+                undecided,
                 savedRunId,
-                savedMembers,
+                batches,
                 expiredOffset,
                 expiredBeforeMillis,
                 layout,

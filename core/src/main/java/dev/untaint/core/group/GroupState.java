@@ -1,15 +1,19 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.GroupCommand.AppendRecords;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.FieldBase;
+import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -198,6 +203,36 @@ final class GroupState {
     void addClosure(Closure closure) {
         committed.add(new PreparedRepair(Stamp.ZERO, Stamp.ZERO, closure, List.of()));
         committed.sort(Comparator.comparingInt(repair -> repair.closure().epoch()));
+    }
+
+    /** Returns the bases of a shard's fields, for each closure that has them. */
+    List<FoldBases.OfShard> listBases(Topology topology, int shardId) {
+        ShardInfo shard = topology.getShard(shardId);
+        Predicate<FieldBase> isOwned = base -> base.serviceHash() == Terms.hashService(shard.service())
+                && shard.equals(topology.findOwner(shard.service(), base.key()));
+        return getSavedClosures().stream()
+                .filter(closure -> closure.getBases().shardIds().contains(shardId))
+                .map(closure -> new FoldBases.OfShard(
+                        closure.epoch(),
+                        closure.getBases().fields().stream().filter(isOwned).toList()))
+                .toList();
+    }
+
+    /** Takes the result of {@link #listBases} in the group from which a shard's records have come. */
+    void addBases(int shardId, List<FoldBases.OfShard> bases) {
+        committed.replaceAll(repair -> {
+            Closure closure = repair.closure();
+            List<FieldBase> fields = bases.stream()
+                    .filter(ofShard -> ofShard.epoch() == closure.epoch())
+                    .map(FoldBases.OfShard::fields)
+                    .findFirst()
+                    .orElse(null);
+            return new PreparedRepair(
+                    repair.runId(),
+                    repair.attempt(),
+                    closure.withBases(closure.getBases().withShard(shardId, fields)),
+                    repair.shardsWithWork());
+        });
     }
 
     void setCommits(List<StreamMessage.Commit> allCommits) {

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** All that a new leader needs to activate a repair. */
 public record PreparedRepair(Stamp runId, Stamp attempt, Closure closure, List<Integer> shardsWithWork) {
-    PreparedRepair withMembers(List<MemberBatch> batches) {
+    public PreparedRepair withMembers(List<MemberBatch> batches) {
         return new PreparedRepair(
                 runId,
                 attempt,

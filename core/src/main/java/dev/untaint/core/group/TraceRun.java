@@ -11,6 +11,8 @@ import dev.untaint.core.message.ControlMessage.RunSetup;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.FieldBase;
+import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
@@ -44,7 +46,13 @@ final class TraceRun {
     /** Before a fence, a shard must have been heard this recently, or the fence would wait for a dead process. */
     private static final long ALIVE_MILLIS = 2 * Leases.HEARTBEAT_MILLIS;
 
+    /** A handover carries a shard's bases of all closures in one log entry. */
+    private static final long MAX_RETAINED_BASE_BYTES = 16 << 20;
+
     private static final long FIRST_ROUND_FLUSH_MILLIS = 10;
+
+    /** Fewer new members are flushed only after an interval without any. */
+    private static final int MIN_FLUSHED_MEMBERS = 2_048;
 
     private final GroupTerm term;
     private final Stamp firstRunId;
@@ -61,6 +69,8 @@ final class TraceRun {
     private long abortMillis = Long.MIN_VALUE;
     private int stagingRoundCount;
     private int flushedBatchCount;
+    private long flushedMemberCount;
+    private int checkedBatchCount;
     private boolean flushTimerPending;
     private int savedBatchCount;
     private int savesInFlight;
@@ -89,6 +99,9 @@ final class TraceRun {
                 oldestMemberMillis = Math.min(oldestMemberMillis, Ids.getTimeMillis(batch.getId(0)));
             }
             exchange.addFound(output.found());
+            if (!skipsReconciliation() || !getDriver().isIdle()) {
+                term.loop.requestRun();
+            }
         });
     }
 
@@ -191,6 +204,16 @@ final class TraceRun {
 
     void onExchangeMessage(int group, ControlMessage.ExchangeMessage message) {
         exchange.onMessage(group, message);
+        if (!skipsReconciliation() || !(message instanceof ControlMessage.Members)) {
+            term.loop.requestRun();
+        } else {
+            driver.advanceAgain();
+        }
+    }
+
+    /** Until the flush timer requests a reconciliation, none would save, feed or settle anything. */
+    private boolean skipsReconciliation() {
+        return flushTimerPending && !isFlushed() && directive.round() == 1;
     }
 
     /** Starts the current round if it can, and sends and saves what the tracer has found. */
@@ -223,7 +246,14 @@ final class TraceRun {
             flushedBatchCount = members.size();
         } else if (!isFlushed() && !flushTimerPending && !driver.isRunning()) {
             // Only between calls, so that the next call fills the feeds.
-            flushedBatchCount = members.size();
+            long memberCount = driver.getOutput().counts().taintedRequests();
+            if (members.size() == checkedBatchCount
+                    || flushedBatchCount == 0
+                    || memberCount - flushedMemberCount >= MIN_FLUSHED_MEMBERS) {
+                flushedBatchCount = members.size();
+                flushedMemberCount = memberCount;
+            }
+            checkedBatchCount = members.size();
             flushTimerPending = true;
             term.node.environment().clock().schedule(FIRST_ROUND_FLUSH_MILLIS, () -> {
                 flushTimerPending = false;
@@ -255,7 +285,26 @@ final class TraceRun {
                 setup.selector(),
                 List.copyOf(batches),
                 Math.min(driver.getOutput().firstOffset(), driver.getEndOffset()),
-                driver.getEndOffset());
+                driver.getEndOffset(),
+                createBases());
+    }
+
+    private FoldBases createBases() {
+        List<FieldBase> fields = driver.getOutput().bases();
+        if (fields == null) {
+            return FoldBases.NONE;
+        }
+        long byteCount = FieldBase.sumBytes(fields);
+        for (Closure closure : term.state.getSavedClosures()) {
+            byteCount += FieldBase.sumBytes(closure.getBases().fields());
+        }
+        List<Integer> shardIds = new ArrayList<>();
+        for (StreamState stream : term.state.getStreams()) {
+            shardIds.add(stream.shardId());
+        }
+        return byteCount > MAX_RETAINED_BASE_BYTES && !fields.isEmpty()
+                ? FoldBases.NONE
+                : new FoldBases(true, shardIds, fields);
     }
 
     List<MemberBatch> getMembers() {

@@ -44,9 +44,13 @@ final class TracerDriver {
     private long timedUntilMillis;
     private boolean wasPaused;
     private boolean pauseTimerPending;
+    private WorkShare lastShare = WorkShare.FULL;
+    private Collection<ShardSession> lastSessions = List.of();
+    private boolean lastClosureFinal;
     private boolean running;
     private boolean feedsPaused;
 
+    /** {@code onOutput} must arrange for the next call. */
     TracerDriver(GroupTerm term, TraceJob job, Consumer<TraceOutput> onOutput) {
         this.term = term;
         this.epoch = job.epoch();
@@ -72,7 +76,7 @@ final class TracerDriver {
                 0,
                 Long.MAX_VALUE,
                 true);
-        TracerDriver driver = new TracerDriver(term, job, _ -> {});
+        TracerDriver driver = new TracerDriver(term, job, _ -> term.loop.requestRun());
         closure.batches().forEach(driver::addMembers);
         driver.setEndOffset(closure.endOffset());
         return driver;
@@ -154,6 +158,9 @@ final class TracerDriver {
      * @param closureFinal the repair is prepared or committed, so only incomplete feeds need the tracer
      */
     void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
+        lastShare = share;
+        lastSessions = sessions;
+        lastClosureFinal = closureFinal;
         Tracer activeTracer = tracer;
         if (running || activeTracer == null || isPausing(share)) {
             return;
@@ -191,6 +198,11 @@ final class TracerDriver {
             term.loop.requestRun();
             throw error;
         });
+    }
+
+    /** Repeats the last call of {@link #advance}. */
+    void advanceAgain() {
+        advance(lastSessions, lastClosureFinal, lastShare);
     }
 
     private boolean isPausing(WorkShare share) {
@@ -231,6 +243,5 @@ final class TracerDriver {
         IntSet unsent = new IntOpenHashSet(result.unsentFeeds());
         feeds.forEach((shardId, feed) -> feed.setComplete(result.idle() && !unsent.contains(shardId.intValue())));
         onOutput.accept(result);
-        term.loop.requestRun();
     }
 }

@@ -5,6 +5,7 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.FoldBases;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,5 +43,6 @@ public sealed interface CopyPage {
             List<StreamMessage.Commit> commits,
             byte[] streamState,
             @Nullable StoredStream stored,
-            @Since(4) @Nullable Lineage lineage) {}
+            @Since(4) @Nullable Lineage lineage,
+            @Since(4) List<FoldBases.OfShard> bases) {}
 }

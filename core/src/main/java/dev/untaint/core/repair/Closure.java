@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that the repair has, or will have if it commits
  * @param firstOffset at most the offset of the first write of a member in this group's history
  * @param endOffset the end of the history that was traced. No step between this and the activation exists.
- * @param bases with them, a later fold needs no history before {@code firstOffset}. Null if they are too large, or one
- *     is the result of a service's operations.
+ * @param bases null if an earlier release saved the closure
  */
 public record Closure(
         long repairId,
@@ -21,7 +20,7 @@ public record Closure(
         List<MemberBatch> batches,
         long firstOffset,
         long endOffset,
-        @Since(4) @Nullable List<FieldBase> bases) {
+        @Since(4) @Nullable FoldBases bases) {
     /** Creates a closure without bases. */
     public Closure(
             long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
@@ -31,6 +30,14 @@ public record Closure(
     public Closure withContent(List<MemberBatch> otherBatches, long otherFirstOffset, long otherEndOffset) {
         return new Closure(
                 repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset, bases);
+    }
+
+    public FoldBases getBases() {
+        return bases == null ? FoldBases.NONE : bases;
+    }
+
+    public Closure withBases(FoldBases otherBases) {
+        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */
@@ -61,7 +68,9 @@ public record Closure(
     public static long findRequiredOffset(List<Closure> closures, long offset) {
         long cleanOffset = offset;
         for (Closure closure : closures.reversed()) {
-            if (closure.bases == null && closure.firstOffset < cleanOffset && cleanOffset < closure.endOffset) {
+            if (!closure.getBases().complete()
+                    && closure.firstOffset < cleanOffset
+                    && cleanOffset < closure.endOffset) {
                 cleanOffset = closure.firstOffset;
             }
         }

@@ -127,9 +127,10 @@ public final class Tracer {
         }
         long work = 0;
         while (work < (long) WORK_PER_THREAD * workers.getParallelism() && refusal.isEmpty() && !isIdle(input)) {
-            work += runPhase(input.endOffset());
+            long phaseWork = runPhase(input.endOffset());
+            work += phaseWork;
             workers.enterPhase(TracePhase.MANAGE_MEMORY);
-            String shortage = memory.reserve();
+            String shortage = memory.reserveAfter(phaseWork);
             if (!context.job.frozen()) {
                 refusal = shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
             }

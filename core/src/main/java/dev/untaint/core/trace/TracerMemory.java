@@ -20,6 +20,9 @@ final class TracerMemory {
     /** It is repeated after each growth by this fraction of the budget. */
     private static final int EVICTIONS_PER_BUDGET = 32;
 
+    /** A check visits all partitions, which costs more than a link of a chain. */
+    private static final int MAX_UNCHECKED_WORK = 64;
+
     private final MemoryBudget.Reservation reservation;
     private final TraceContext context;
     private final Partitions partitions;
@@ -27,6 +30,9 @@ final class TracerMemory {
 
     /** The memory that was left after the last eviction. */
     private long evictionBytes;
+
+    private long totalWork;
+    private long checkedWork;
 
     TracerMemory(
             MemoryBudget.Reservation reservation, TraceContext context, Partitions partitions, LongSupplier heapBytes) {
@@ -38,7 +44,12 @@ final class TracerMemory {
     }
 
     /** Returns the refusal for a lack of memory, or an empty string. */
-    String reserve() {
+    String reserveAfter(long phaseWork) {
+        totalWork += phaseWork;
+        if (totalWork - checkedWork < Math.min(MAX_UNCHECKED_WORK, totalWork / MAX_UNCHECKED_WORK)) {
+            return "";
+        }
+        checkedWork = totalWork;
         long byteCount = heapBytes.getAsLong();
         long maxBytes = reservation.getMaxBytes();
         long freeBytes = maxBytes - reservation.getOtherBytes();

@@ -9,6 +9,8 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.FieldBase;
+import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.report.change.ClosurePreview;
@@ -240,7 +242,9 @@ final class TestRun {
                         List.copyOf(group.members),
                         group.output.firstOffset(),
                         group.endOffset,
-                        group.output.bases()))
+                        group.output.bases() instanceof List<FieldBase> fields
+                                ? new FoldBases(true, group.shardIds, fields)
+                                : null))
                 .toList();
     }
 }

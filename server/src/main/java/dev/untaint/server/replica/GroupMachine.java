@@ -38,7 +38,9 @@ final class GroupMachine extends HostedMachine<LogGroup> {
             boolean indexesEnabled)
             throws IOException {
         GroupSnapshotFiles files = new GroupSnapshotFiles(workingDirectory);
-        GroupSnapshot snapshot = checkpointDirectory == null ? GroupSnapshot.EMPTY : files.read(checkpointDirectory);
+        GroupSnapshot snapshot = checkpointDirectory == null
+                ? GroupSnapshot.EMPTY
+                : files.read(checkpointDirectory, node.tracerBudget());
         SegmentHistory history = SegmentHistory.open(
                 workingDirectory,
                 checkpointDirectory,

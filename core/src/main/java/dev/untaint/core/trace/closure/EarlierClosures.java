@@ -11,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public final class EarlierClosures {
 
     EarlierClosures(List<Closure> closures, PageAllocator allocator) {
         for (Closure closure : closures) {
-            for (FieldBase base : Objects.requireNonNullElse(closure.bases(), List.<FieldBase>of())) {
+            for (FieldBase base : closure.getBases().fields()) {
                 bases.put(new BaseKey(closure.epoch(), base.serviceHash(), base.key(), base.field()), base);
             }
         }
@@ -59,8 +58,10 @@ public final class EarlierClosures {
         return offset >= getEndOffset() ? offset : Closure.findFirstOverlap(closures, offset);
     }
 
-    public boolean hasBases(int epoch) {
-        return closures.stream().anyMatch(closure -> closure.epoch() == epoch && closure.bases() != null);
+    public boolean hasBases(int epoch, int shardId) {
+        return closures.stream()
+                .anyMatch(closure -> closure.epoch() == epoch
+                        && closure.getBases().shardIds().contains(shardId));
     }
 
     /** Notes that the closure of {@code epoch} has its first write of a field at {@code offset}. */

@@ -109,11 +109,6 @@ final class FieldBases {
     }
 
     private static long getBytes(@Nullable FieldBase base) {
-        return base == null
-                ? 0
-                : (long) base.key().length()
-                        + base.field().length()
-                        + EventBlock.getValueBytes(base.recorded())
-                        + EventBlock.getValueBytes(base.clean());
+        return base == null ? 0 : base.getMaxBytes();
     }
 }

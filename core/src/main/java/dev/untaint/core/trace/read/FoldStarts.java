@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class FoldStarts {
     private static final int PAGE_RECORDS = 256;
 
-    private record RemovedWrite(long offset, int epoch) {}
+    private record RemovedWrite(long offset, int epoch, int shardId) {}
 
     private final EarlierClosures closures;
     private final EventLoader loader;
@@ -33,7 +33,7 @@ public final class FoldStarts {
         long startOffset = offsets.getLong(0);
         for (RemovedWrite write; (write = findFirstRemovedWrite(name, startOffset)) != null; ) {
             startOffset = write.offset;
-            if (closures.hasBases(write.epoch)) {
+            if (closures.hasBases(write.epoch, write.shardId)) {
                 closures.addFoldStart(write.epoch, name.serviceHash, name.getKey(), name.getField(), startOffset);
                 break;
             }
@@ -52,7 +52,7 @@ public final class FoldStarts {
                 if (epoch != FoldState.SURVIVES
                         && epoch != FoldState.CURRENT_EPOCH
                         && !loader.hasReachedEpoch(name, toOffset, epoch)) {
-                    return new RemovedWrite(record.fromOffset, epoch);
+                    return new RemovedWrite(record.fromOffset, epoch, record.lastShardId);
                 }
             }
         }
