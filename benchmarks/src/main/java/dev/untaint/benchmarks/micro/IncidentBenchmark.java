@@ -13,8 +13,10 @@ import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.launcher.ClusterLayout;
@@ -38,6 +40,7 @@ import tools.jackson.databind.json.JsonMapper;
  * <pre>
  * IncidentBenchmark generate DIRECTORY SCALE [PARAMETER=VALUE...]
  * IncidentBenchmark trace DIRECTORY THREADS_PER_GROUP cold|warm...
+ * IncidentBenchmark summarize DIRECTORY THREADS_PER_GROUP cold|warm...
  * </pre>
  *
  * <p>SCALE multiplies the history, the population and the attack. The parameters override the scaled profile's. Each
@@ -63,11 +66,11 @@ public final class IncidentBenchmark {
         topology = cluster.toTopology();
     }
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    public static void main(String[] arguments) throws Exception {
         if (arguments.length < FIXED_ARGUMENT_COUNT
-                || !List.of("generate", "trace").contains(arguments[0])) {
+                || !List.of("generate", "trace", "summarize").contains(arguments[0])) {
             throw new IllegalArgumentException("expected generate DIRECTORY SCALE [PARAMETER=VALUE...],"
-                    + " or trace DIRECTORY THREADS_PER_GROUP cold|warm...");
+                    + " or trace|summarize DIRECTORY THREADS_PER_GROUP cold|warm...");
         }
         // The scrubbers of 24 machines would share one disk, and warm the page cache.
         System.setProperty("untaint.scrubDelaySeconds", "3600");
@@ -81,7 +84,7 @@ public final class IncidentBenchmark {
         }
         var benchmark = new IncidentBenchmark(directory);
         for (String cacheState : values.subList(1, values.size())) {
-            benchmark.measureTrace(Integer.parseInt(values.getFirst()), cacheState);
+            benchmark.measureTrace(Integer.parseInt(values.getFirst()), cacheState, arguments[0].equals("summarize"));
         }
     }
 
@@ -134,7 +137,7 @@ public final class IncidentBenchmark {
     }
 
     /** The histories are opened for each trace, because pages that are mapped cannot be evicted. */
-    private void measureTrace(int threadCount, String cacheState) throws IOException {
+    private void measureTrace(int threadCount, String cacheState, boolean summarizes) throws Exception {
         try (var saved = new SavedHistories(directory, topology)) {
             switch (cacheState) {
                 case "cold" -> PageCache.evictDirectory(directory);
@@ -171,6 +174,21 @@ public final class IncidentBenchmark {
                     readBytes / counts.taintedRequests(),
                     cpuSeconds * 1e6 / counts.taintedRequests());
             groups.forEach(TracerGroup::close);
+            if (summarizes) {
+                List<GroupClosure> closures = new ArrayList<>();
+                for (TracerGroup group : groups) {
+                    var closure = new Closure(1, 1, selector, group.members, 0, group.endOffset);
+                    closures.add(new GroupClosure(
+                            closures.size(),
+                            topology,
+                            saved.histories.get(closures.size()),
+                            closure,
+                            List.of(),
+                            false,
+                            -1));
+                }
+                new SummaryRun(closures, threadCount).measureSections();
+            }
         }
     }
 }

@@ -61,7 +61,7 @@ final class TracerGroup implements AutoCloseable {
     /** The deliveries that are not traced yet. The pool has a task while this is positive. */
     private final AtomicLong deliveryCount = new AtomicLong();
     /** Kept as a log group keeps them, so that the heap is realistic. */
-    private final List<MemberBatch> members = new ArrayList<>();
+    final List<MemberBatch> members = new ArrayList<>();
 
     TracerGroup(
             TraceJob job, History history, Topology topology, int threadCount, List<TracerGroup> groups, Round round) {

@@ -1,0 +1,154 @@
+package dev.untaint.benchmarks.micro;
+
+import dev.untaint.benchmarks.figures.ProcessTimes;
+import dev.untaint.benchmarks.host.IoCounters;
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.message.InspectionMessage.EffectState;
+import dev.untaint.core.message.InspectionMessage.KeyPreview;
+import dev.untaint.core.message.InspectionMessage.KeyResult;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.change.ChangeSummary;
+import dev.untaint.core.report.exposed.ExposedList;
+import dev.untaint.core.report.member.RequestSummary;
+import dev.untaint.core.report.scan.GroupClosure;
+import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.core.report.scan.ShardAccess;
+import dev.untaint.core.report.scan.ShardEvaluation;
+import dev.untaint.server.admin.format.RowJson;
+import dev.untaint.transport.BackgroundPool;
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Times the sections of a plan's summary after its trace, without HTTP. The shards respond at once, and have no rules. */
+final class SummaryRun implements ShardAccess, ShardEvaluation {
+    private interface Section {
+        /** Returns the total of the section. */
+        long combineBlocks(ReportBlock.Source blocks) throws Exception;
+    }
+
+    private final List<GroupClosure> groups;
+    private final int threadCount;
+
+    SummaryRun(List<GroupClosure> groups, int threadCount) {
+        this.groups = groups;
+        this.threadCount = threadCount;
+    }
+
+    void measureSections() throws Exception {
+        measureSection(
+                ReportPart.MEMBERS,
+                blocks -> RequestSummary.build(blocks, createMemory(), RowJson::encodeRow, _ -> {})
+                        .total());
+        measureSection(
+                ReportPart.PREVIEW,
+                blocks -> ChangeSummary.build(blocks, _ -> {}).total());
+        measureSection(ReportPart.EXPOSED, blocks -> {
+            long[] n = {0};
+            ExposedList.forEachLine(blocks, createMemory(), _ -> n[0]++);
+            return n[0];
+        });
+    }
+
+    private void measureSection(ReportPart part, Section section) throws Exception {
+        long startBytes = IoCounters.readStorageBytes(ProcessHandle.current());
+        Duration startCpu = ProcessTimes.getCpuTime();
+        long startNanos = System.nanoTime();
+        Collection<byte[]> blocks = new ConcurrentLinkedQueue<>();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            groups.stream()
+                    .map(group -> CompletableFuture.runAsync(() -> producePart(part, group, blocks), executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        long scannedNanos = System.nanoTime();
+        long total = section.combineBlocks(sink -> {
+            for (byte[] block : blocks) {
+                ReportBlock.readAll(new ByteArrayInputStream(block), sink);
+            }
+        });
+        System.out.printf(
+                Locale.ROOT,
+                "  part=%s total=%d scan_seconds=%.2f combine_seconds=%.2f cpu_seconds=%.2f read_mb=%d sent_mb=%d%n",
+                part,
+                total,
+                (scannedNanos - startNanos) / 1e9,
+                (System.nanoTime() - scannedNanos) / 1e9,
+                ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3,
+                (IoCounters.readStorageBytes(ProcessHandle.current()) - startBytes) / 1_000_000,
+                blocks.stream().mapToLong(block -> block.length).sum() / 1_000_000);
+    }
+
+    private void producePart(ReportPart part, GroupClosure group, Collection<byte[]> blocks) {
+        CompletableFuture<ReportPart> result = new CompletableFuture<>();
+        PartOutput output = new PartOutput(RowJson::encodeRow, block -> blocks.add(block.encode()));
+        try (BackgroundPool pool = new BackgroundPool(Runnable::run, threadCount)) {
+            Supplier<ReportPart> task = () -> {
+                part.produceBlocks(group, group.createScan(new ScanTasks(pool), createMemory()), this, output);
+                return part;
+            };
+            pool.submit(task, result::complete, result::completeExceptionally);
+        }
+        result.join();
+    }
+
+    private static ReportMemory createMemory() {
+        return new ReportMemory(new MemoryBudget(Runtime.getRuntime().maxMemory()));
+    }
+
+    @Override
+    public ShardEvaluation startEvaluation() {
+        return this;
+    }
+
+    @Override
+    public Set<Integer> flushQueryReads(Set<Integer> shardIds) {
+        return Set.of();
+    }
+
+    @Override
+    public List<StreamState> listStreams() {
+        return List.of();
+    }
+
+    @Override
+    public boolean mayHaveRules(ShardInfo shard) {
+        return false;
+    }
+
+    @Override
+    public void evaluateKey(
+            ShardInfo shard, KeyPreview key, long retainedBytes, Consumer<@Nullable KeyResult> callback) {
+        callback.accept(null);
+    }
+
+    @Override
+    public void evaluateEffect(
+            ShardInfo shard, FeedItem.MemberEffect effect, Consumer<@Nullable EffectState> callback) {
+        callback.accept(EffectState.IRREVERSIBLE);
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public Set<ShardInfo> getUnresponsiveShards() {
+        return Set.of();
+    }
+}
