@@ -9,17 +9,22 @@ import dev.untaint.core.message.InspectionMessage.EffectState;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.RowBlock;
+import dev.untaint.core.report.block.RowSink;
 import dev.untaint.core.report.change.ChangeSummary;
-import dev.untaint.core.report.exposed.ExposedList;
-import dev.untaint.core.report.member.RequestSummary;
+import dev.untaint.core.report.exposed.ExposedCount;
+import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.ShardAccess;
 import dev.untaint.core.report.scan.ShardEvaluation;
+import dev.untaint.core.selection.FoundRequest;
+import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.transport.BackgroundPool;
 import java.io.ByteArrayInputStream;
@@ -37,7 +42,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Times the sections of a plan's summary after its trace, without HTTP. The shards respond at once, and have no rules. */
-final class SummaryRun implements ShardAccess, ShardEvaluation {
+final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
     private interface Section {
         /** Returns the total of the section. */
         long combineBlocks(ReportBlock.Source blocks) throws Exception;
@@ -54,16 +59,13 @@ final class SummaryRun implements ShardAccess, ShardEvaluation {
     void measureSections() throws Exception {
         measureSection(
                 ReportPart.MEMBERS,
-                blocks -> RequestSummary.build(blocks, createMemory(), RowJson::encodeRow, _ -> {})
+                blocks -> new MemberList(this::forEachOrigin, RowJson::encodeRow, false, createMemory(), this)
+                        .summarizeRows(blocks)
                         .total());
         measureSection(
                 ReportPart.PREVIEW,
                 blocks -> ChangeSummary.build(blocks, _ -> {}).total());
-        measureSection(ReportPart.EXPOSED, blocks -> {
-            long[] n = {0};
-            ExposedList.forEachLine(blocks, createMemory(), _ -> n[0]++);
-            return n[0];
-        });
+        measureSection(ReportPart.EXPOSED_COUNT, blocks -> ExposedCount.countQueries(blocks, createMemory()));
     }
 
     private void measureSection(ReportPart part, Section section) throws Exception {
@@ -107,6 +109,18 @@ final class SummaryRun implements ShardAccess, ShardEvaluation {
         }
         result.join();
     }
+
+    private void forEachOrigin(long[] ids, Consumer<FoundRequest> sink) {
+        Selector selector = new Selector(null, 0, Long.MAX_VALUE, ids, null);
+        groups.forEach(group -> new GroupHistory(group.history(), group.topology())
+                .forEachMatch(selector, (found, _) -> sink.accept(found)));
+    }
+
+    @Override
+    public void addLine(byte[] line) {}
+
+    @Override
+    public void addBlock(RowBlock block) {}
 
     private static ReportMemory createMemory() {
         return new ReportMemory(new MemoryBudget(Runtime.getRuntime().maxMemory()));

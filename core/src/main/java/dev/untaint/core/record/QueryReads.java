@@ -9,8 +9,8 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,24 +20,23 @@ import java.util.stream.Stream;
  * dictionary-coded: 0 for a new value, which follows in a column of its own, else its index plus 1. Thread-safe.
  */
 public final class QueryReads {
-    private static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 1;
     private static final int COMPRESSION_LEVEL = 1;
 
     /** A shard's batch has at most 8,192 reads and operations, plus one step of up to 32 MiB. */
     private static final int MAX_DECODED_BYTES = 64 << 20;
 
-    private static final int MAX_READ_COUNT = 1 << 16;
-    private static final int MAX_OP_COUNT = (1 << 21) + MAX_READ_COUNT;
+    static final int MAX_READ_COUNT = 1 << 16;
+    static final int MAX_OP_COUNT = (1 << 21) + MAX_READ_COUNT;
 
     /** A larger batch is at most {@link #MAX_EXPANSION} times its encoding, so a short one cannot take much memory. */
     private static final int MAX_UNPADDED_BYTES = 1 << 20;
 
     private static final int MAX_EXPANSION = 32;
     private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
-    private static final int ID_SUFFIX_BITS = 23;
-    private static final int SEQUENCE_BITS = 9;
-    private static final Codec<String> STRING_CODEC = Codecs.get(String.class);
-    private static final Codec<List<Op>> OPS_CODEC = Codecs.createListCodec(Codecs.get(Op.class));
+    static final int ID_SUFFIX_BITS = 23;
+    static final int SEQUENCE_BITS = 9;
+    static final Codec<List<Op>> OPS_CODEC = Codecs.createListCodec(Codecs.get(Op.class));
 
     private QueryReads() {}
 
@@ -136,42 +135,11 @@ public final class QueryReads {
 
     /** Throws {@link MalformedDataException} if {@code compressedReads} is not a result of {@link #encode}. */
     public static List<QueryRead> decode(byte[] compressedReads) {
-        ByteReader input = new ByteReader(decompress(compressedReads));
-        int version = input.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("query batch has format version " + version);
-        }
-        int count = input.readLength();
-        if (count > MAX_READ_COUNT) {
-            throw new MalformedDataException("query batch has " + count + " reads; the limit is " + MAX_READ_COUNT);
-        }
-        input.limitElements(MAX_OP_COUNT);
-        long[] ids = readDifferences(input, count);
-        for (int index = 0; index < count; index++) {
-            ids[index] = ids[index] << ID_SUFFIX_BITS | input.readUnsigned() << SEQUENCE_BITS;
-        }
-        for (int index = 0; index < count; index++) {
-            ids[index] |= input.readUnsigned();
-        }
-        long[] epochs = readDifferences(input, count);
-        long[] keyVersions = readDifferences(input, count);
-        List<String> principals = readDictionary(input, count, STRING_CODEC);
-        List<String> keys = readDictionary(input, count, STRING_CODEC);
-        List<List<Op>> ops = readDictionary(input, count, OPS_CODEC);
-        List<QueryRead> reads = new ArrayList<>(count);
-        for (int index = 0; index < count; index++) {
-            reads.add(new QueryRead(
-                    ids[index],
-                    principals.get(index),
-                    (int) epochs[index],
-                    keys.get(index),
-                    keyVersions[index],
-                    ops.get(index)));
-        }
-        return reads;
+        QueryBatchView batch = new QueryBatchView(compressedReads);
+        return IntStream.range(0, batch.getCount()).mapToObj(batch::decodeRead).toList();
     }
 
-    private static byte[] decompress(byte[] frame) {
+    static byte[] decompress(byte[] frame) {
         try {
             long size = Zstd.getFrameContentSize(frame);
             if (size <= 0 || size > getMaxDecodedBytes(frame)) {
@@ -182,33 +150,5 @@ public final class QueryReads {
         } catch (ZstdException | IndexOutOfBoundsException error) {
             throw new MalformedDataException("query batch is not a zstd frame", error);
         }
-    }
-
-    private static long[] readDifferences(ByteReader input, int count) {
-        long[] values = new long[count];
-        long previous = 0;
-        for (int index = 0; index < count; index++) {
-            previous += input.readSigned();
-            values[index] = previous;
-        }
-        return values;
-    }
-
-    private static <T> List<T> readDictionary(ByteReader input, int count, Codec<T> codec) {
-        long[] codes = new long[count];
-        for (int index = 0; index < count; index++) {
-            codes[index] = input.readUnsigned();
-        }
-        List<T> dictionary = new ArrayList<>();
-        List<T> values = new ArrayList<>(count);
-        for (long code : codes) {
-            if (code == 0) {
-                dictionary.add(codec.read(input));
-            } else if (code < 0 || code > dictionary.size()) {
-                throw new MalformedDataException("dictionary code " + code + " exceeds " + dictionary.size());
-            }
-            values.add(code == 0 ? dictionary.getLast() : dictionary.get((int) code - 1));
-        }
-        return values;
     }
 }

@@ -30,7 +30,13 @@ public enum ReportPart {
     VIOLATIONS,
     /** The three before it, and the top fields. */
     PREVIEW,
-    EXPOSED;
+    EXPOSED,
+    EXPOSED_COUNT;
+
+    /** Returns whether the part reads much of the log, which may take far longer than the trace. */
+    public boolean readsLog() {
+        return this == UNDONE || this == EXPOSED || this == EXPOSED_COUNT;
+    }
 
     /** Returns whether the part takes enough work to need threads of its own. */
     public boolean isScan(GroupClosure source) {
@@ -68,7 +74,7 @@ public enum ReportPart {
             case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
             case VIOLATIONS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.VIOLATION), output).run();
             case PREVIEW -> new ChangeScan(source, scan, shards, ChangeScan.SUMMARY_KINDS, output).run();
-            case EXPOSED -> new ExposedScan(source.group(), scan, shards, output).run();
+            case EXPOSED, EXPOSED_COUNT -> new ExposedScan(source.group(), scan, shards, output).run(this == EXPOSED);
         }
     }
 

@@ -20,6 +20,7 @@ public sealed interface ReportBlock
         permits RowBlock,
                 ReportBlock.TopFields,
                 ReportBlock.WriteCounts,
+                ReportBlock.ExposedIds,
                 ReportBlock.Gap,
                 ReportBlock.Expiry,
                 ReportBlock.Refusal {
@@ -61,6 +62,10 @@ public sealed interface ReportBlock
     /** Ends a part that exceeds the memory budget. */
     @Tag(5)
     record Refusal(String message) implements ReportBlock {}
+
+    /** An encoded set of queries whose attempts in {@code epoch} read a corrupted value. */
+    @Tag(6)
+    record ExposedIds(int epoch, byte[] ids) implements ReportBlock {}
 
     /** Reads a part to its end, or throws the error that ends it. */
     static void readAll(InputStream input, Consumer<ReportBlock> sink) throws IOException {

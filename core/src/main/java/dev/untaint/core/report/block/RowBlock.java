@@ -49,7 +49,7 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         }
     }
 
-    static byte[] compress(byte[] lines) {
+    public static byte[] compress(byte[] lines) {
         try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
             return compressor.setLevel(ZSTD_LEVEL).setChecksum(true).compress(lines);
         }
@@ -63,19 +63,20 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         return category.labels.get(index);
     }
 
-    byte[] decompressLines() {
-        return Zstd.decompress(compressedLines, Math.toIntExact(Zstd.getFrameContentSize(compressedLines)));
-    }
-
     public void forEachLine(Consumer<byte[]> sink) {
         forEachLine(_ -> true, sink);
     }
 
     /** Passes the JSON of each row whose index {@code filter} accepts to {@code sink}, without its line feed. */
     public void forEachLine(IntPredicate filter, Consumer<byte[]> sink) {
-        byte[] lines = decompressLines();
+        forEachLine(compressedLines, filter, sink);
+    }
+
+    /** The same for a result of {@link #compress}. */
+    public static void forEachLine(byte[] frame, IntPredicate filter, Consumer<byte[]> sink) {
+        byte[] lines = Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
         int start = 0;
-        for (int index = 0; index < rowCount; index++) {
+        for (int index = 0; start < lines.length; index++) {
             int end = start;
             while (lines[end] != '\n') {
                 end++;

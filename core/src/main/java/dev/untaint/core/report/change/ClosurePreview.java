@@ -3,6 +3,7 @@ package dev.untaint.core.report.change;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
@@ -14,6 +15,7 @@ import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.FieldReplay;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.core.report.scan.WrittenCounter;
 import dev.untaint.core.report.scan.WrittenFields;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.NameTable;
@@ -21,6 +23,7 @@ import dev.untaint.core.trace.field.FieldTable;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.FoldState;
 import dev.untaint.core.trace.read.FieldName;
+import dev.untaint.core.trace.read.TimelinePrefetch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** What a closure would change in one log group, as of its end offset. Visitors run on several threads at once. */
 public final class ClosurePreview {
     private static final int KEYS_PER_TASK = 2_048;
+    private static final int KEYS_PER_PREFETCH = 128;
     /** The objects of a {@link Field} or of an operation, without the bytes of names and values. */
     private static final int OBJECT_BYTES = 256;
 
@@ -55,12 +59,14 @@ public final class ClosurePreview {
 
     private record KeyRange(FieldTable table, int fromRow, int toRow) {}
 
+    private final WrittenFields writtenFields;
     private final TraceContext context;
     private final ReportMemory memory;
     private final BudgetedIdSet markedIds;
 
-    private ClosurePreview(ClosureScan scan, TraceContext context) {
-        this.context = context;
+    private ClosurePreview(ClosureScan scan, WrittenFields writtenFields) {
+        this.writtenFields = writtenFields;
+        context = writtenFields.context;
         memory = scan.memory();
         markedIds = new BudgetedIdSet(memory);
         for (MemberBatch batch : scan.closure().batches()) {
@@ -86,7 +92,7 @@ public final class ClosurePreview {
      */
     public static void visitKeys(ClosureScan scan, Consumer<ScanTasks.Results<List<Field>>> visitor) {
         WrittenFields fields = new WrittenFields(scan);
-        ClosurePreview preview = new ClosurePreview(scan, fields.context);
+        ClosurePreview preview = new ClosurePreview(scan, fields);
         List<KeyRange> ranges = new ArrayList<>();
         for (FieldTable table : fields.tables) {
             for (int row = 0; row < table.getKeyCount(); row += KEYS_PER_TASK) {
@@ -113,23 +119,64 @@ public final class ClosurePreview {
 
     private void replayKeys(KeyRange range, Consumer<List<Field>> action) {
         FieldTable table = range.table;
-        HistoryReader reader = context.history.createReader();
         try (FieldReplay replay = new FieldReplay(context, memory);
                 ReportMemory.Allocation allocation = memory.createAllocation()) {
             for (int keyRow = range.fromRow; keyRow < range.toRow; keyRow++) {
-                KeySummary key = new KeySummary(findMemberScans(reader, table, keyRow), allocation);
+                if ((keyRow - range.fromRow) % KEYS_PER_PREFETCH == 0) {
+                    prefetchKeys(
+                            replay.getReader(),
+                            new KeyRange(table, keyRow, Math.min(keyRow + KEYS_PER_PREFETCH, range.toRow)));
+                }
+                KeySummary key = new KeySummary(findMemberScans(replay.getReader(), table, keyRow), allocation);
                 for (int row = table.getLastField(keyRow);
                         row != NameTable.NOT_FOUND;
                         row = table.getPreviousField(row)) {
-                    FieldName name = table.getName(row);
-                    FieldSummary field = new FieldSummary(key);
-                    long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
-                    field.finish(name, replay.replay(name, fromOffset, context.endOffset, field));
+                    addField(replay, table, row, key);
                 }
                 if (!key.fields.isEmpty()) {
                     action.accept(key.fields);
                 }
             }
+        }
+    }
+
+    private void prefetchKeys(HistoryReader reader, KeyRange range) {
+        FieldTable table = range.table;
+        TimelinePrefetch prefetch = new TimelinePrefetch();
+        for (int keyRow = range.fromRow; keyRow < range.toRow; keyRow++) {
+            for (int row = table.getLastField(keyRow); row != NameTable.NOT_FOUND; row = table.getPreviousField(row)) {
+                FieldName name = table.getName(row);
+                prefetch.addField(
+                        name.keyTerm,
+                        name.fieldTerm,
+                        table.get(row, FieldTable.Column.START_OFFSET),
+                        writtenFields.findCounter(table, row) != null);
+            }
+        }
+        prefetch.flush(reader);
+    }
+
+    private void addField(FieldReplay replay, FieldTable table, int row, KeySummary key) {
+        FieldName name = table.getName(row);
+        long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
+        WrittenCounter counter = key.scanOffsets.length > 0 ? null : writtenFields.findCounter(table, row);
+        WrittenCounter.State state =
+                counter == null ? null : replay.summarizeCounter(counter, name, fromOffset, context.endOffset);
+        if (state == null) {
+            FieldSummary field = new FieldSummary(key);
+            field.finish(name, replay.replay(name, fromOffset, context.endOffset, field));
+        } else if (state.cleanValue() != null) {
+            var compensation = new FeedItem.Compensation(
+                    name.getKey(), name.getField(), state.version(), state.cleanValue(), List.of());
+            ShardInfo shard = context.topology.getShard(state.shardId());
+            key.fields.add(new Field(
+                    shard,
+                    compensation.key(),
+                    compensation.field(),
+                    new Value.Int(state.realValue()),
+                    compensation,
+                    0));
+            key.addBytes((long) OBJECT_BYTES + name.key.length + name.field.length);
         }
     }
 
@@ -142,7 +189,7 @@ public final class ClosurePreview {
         FieldName name = table.getName(table.getLastField(keyRow));
         LongArrayList offsets = new LongArrayList();
         reader.visitOffsets(Index.KEY_SCAN, name.keyTerm, false, fromOffset, context.endOffset, offset -> {
-            RecordView step = reader.read(offset);
+            RecordView step = reader.readEvent(Terms.ofKeyScans(name.keyTerm), offset);
             if (step != null && step.getKey().contentEquals(name.key) && isTaintedMember(step.getRequestId())) {
                 offsets.add(offset);
             }

@@ -1,10 +1,14 @@
 package dev.untaint.core.report.exposed;
 
+import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.FieldReplay;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.report.scan.WrittenCounter;
+import dev.untaint.core.report.scan.WrittenFields;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.NameTable;
 import dev.untaint.core.trace.field.FieldTable;
+import dev.untaint.core.trace.read.FieldName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +27,8 @@ final class DirtyVersionCache {
     /** {@code row} is a field's, or the complement of a key's. */
     private record CacheKey(FieldTable table, int row, boolean withNumbers) {}
 
+    private final WrittenFields writtenFields;
+    private final boolean committed;
     private final TraceContext context;
     private final ReportMemory memory;
     private final Map<CacheKey, Entry> entries = new ConcurrentHashMap<>();
@@ -32,9 +38,11 @@ final class DirtyVersionCache {
     private long cachedBytes;
     private long maxEntryBytes;
 
-    DirtyVersionCache(TraceContext context, ReportMemory memory) {
-        this.context = context;
-        this.memory = memory;
+    DirtyVersionCache(WrittenFields writtenFields, ClosureScan scan) {
+        this.writtenFields = writtenFields;
+        context = writtenFields.context;
+        memory = scan.memory();
+        committed = scan.committed();
     }
 
     /** Only versions {@code withNumbers} answer {@link DirtyVersions#changesAtLeast}. A counter has one per write. */
@@ -120,7 +128,14 @@ final class DirtyVersionCache {
         private DirtyVersions loadField(int row, FieldReplay replay, long otherBytes) {
             DirtyVersions field = new DirtyVersions(key.withNumbers);
             long fromOffset = key.table.get(row, FieldTable.Column.START_OFFSET);
-            replay.replay(key.table.getName(row), fromOffset, context.history.getEndOffset(), (record, _, after) -> {
+            FieldName name = key.table.getName(row);
+            long toOffset = context.history.getEndOffset();
+            WrittenCounter counter = key.withNumbers ? null : writtenFields.findCounter(key.table, row);
+            boolean staysDirty = counter != null
+                    && counter.staysDirty()
+                    && replay.summarizeCounter(counter, name, fromOffset, committed ? context.endOffset : toOffset)
+                            != null;
+            replay.replay(name, fromOffset, staysDirty ? fromOffset + 1 : toOffset, (record, _, after) -> {
                 if (record.lastWritePosition > 0) {
                     field.addState(record.lastWritePosition, after);
                     allocation.growTo(otherBytes + field.getAllocatedBytes());

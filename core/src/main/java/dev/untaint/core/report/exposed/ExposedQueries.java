@@ -5,17 +5,14 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
+import dev.untaint.core.record.QueryBatchView;
 import dev.untaint.core.record.QueryRead;
-import dev.untaint.core.record.QueryReads;
+import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.report.scan.ClosureScan;
-import dev.untaint.core.report.scan.FieldReplay;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.WrittenFields;
-import dev.untaint.core.trace.collection.NameTable;
-import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -23,6 +20,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the queries that one log group's shards served a corrupted value: those with an observation that differs
@@ -35,30 +35,38 @@ public final class ExposedQueries {
     /** Covers the difference between the clocks of two shards. */
     private static final long CLOCK_MARGIN_MILLIS = 1_000;
 
+    private static final long OFFSETS_PER_TASK = 32 << 20;
+
     /** Receives the attempt of a query in one epoch. */
     public interface AttemptVisitor {
         void visit(long requestId, int epoch);
     }
 
-    private record ShardBatch(int shardId, StreamRecord.QueryBatch batch) {}
+    /** Receives a read that differs without the closure. The batch is only lent. */
+    interface ReadVisitor {
+        void visit(QueryBatchView batch, int index);
+    }
+
+    /** One task. It visits one read of each exposed attempt in its range of offsets, and returns them by epoch. */
+    interface RangeScan {
+        Map<Integer, QueryIdSet> scanRange(ReadVisitor visitor);
+    }
 
     private final ClosureScan scan;
     private final WrittenFields fields;
     private final DirtyVersionCache cache;
-    private final Consumer<ScanTasks.Results<QueryRead>> visitor;
-    /** The shards that may still have batches with reads from before the repair. */
-    private final Set<Integer> openShardIds = ConcurrentHashMap.newKeySet();
+
+    /** By shard: an offset after which it has no batch with reads from before the repair. */
+    private final Map<Integer, Long> lastOffsets = new ConcurrentHashMap<>();
     /** By shard: the time of an early query that saw the repair. */
     private final Map<Integer, Long> repairedMillis = new ConcurrentHashMap<>();
 
     private volatile boolean hasLostReads;
 
-    private ExposedQueries(ClosureScan scan, Consumer<ScanTasks.Results<QueryRead>> visitor) {
+    private ExposedQueries(ClosureScan scan) {
         this.scan = scan;
-        this.visitor = visitor;
         fields = new WrittenFields(scan);
-        cache = new DirtyVersionCache(fields.context, scan.memory());
-        fields.shardIds.stream().forEach(openShardIds::add);
+        cache = new DirtyVersionCache(fields, scan);
     }
 
     /**
@@ -72,7 +80,16 @@ public final class ExposedQueries {
      */
     public static boolean find(
             ClosureScan scan, Consumer<Set<Integer>> flushShards, Consumer<ScanTasks.Results<QueryRead>> visitor) {
-        return scan.isReplayable() && new ExposedQueries(scan, visitor).scanBatches(flushShards);
+        return scanRanges(
+                scan,
+                flushShards,
+                range -> visitor.accept(
+                        action -> range.scanRange((batch, index) -> action.accept(batch.decodeRead(index)))));
+    }
+
+    /** As {@link #find}, without an object for each read. {@code runner} runs each task on the task's thread. */
+    static boolean scanRanges(ClosureScan scan, Consumer<Set<Integer>> flushShards, Consumer<RangeScan> runner) {
+        return scan.isReplayable() && new ExposedQueries(scan).scanBatches(flushShards, runner);
     }
 
     /** Visits the attempts before the closure's epoch that reached no client, and whose root call was in this group. */
@@ -94,86 +111,67 @@ public final class ExposedQueries {
         return closure.findFirstMemberMillis() - CLOCK_MARGIN_MILLIS;
     }
 
-    private boolean scanBatches(Consumer<Set<Integer>> flushShards) {
-        if (openShardIds.isEmpty()) {
+    private boolean scanBatches(Consumer<Set<Integer>> flushShards, Consumer<RangeScan> runner) {
+        if (fields.shardIds.isEmpty()) {
             return true;
         }
-        flushShards.accept(Set.copyOf(openShardIds));
-        ScanTasks.ChunkBuffer<ShardBatch> batches = scan.tasks().createChunkBuffer(this::checkBatches);
-        scan.history()
-                .scanQueryBatches(scan.closure().firstOffset(), scan.history().getEndOffset(), stored -> {
-                    if (openShardIds.contains(stored.shardId())
-                            && stored.record() instanceof StreamRecord.QueryBatch batch) {
-                        batches.add(new ShardBatch(stored.shardId(), batch), batch.compressedReads().length);
-                    }
-                    return !openShardIds.isEmpty();
-                });
-        batches.flush();
+        flushShards.accept(fields.shardIds.stream().boxed().collect(Collectors.toSet()));
+        long endOffset = scan.history().getEndOffset();
+        List<Long> fromOffsets = Stream.iterate(
+                        scan.closure().firstOffset(), offset -> offset < endOffset, offset -> offset + OFFSETS_PER_TASK)
+                .toList();
+        scan.tasks().forEach(fromOffsets, fromOffset -> {
+            if (fields.shardIds.stream().anyMatch(shardId -> mayHaveEarlierReads(shardId, fromOffset))) {
+                runner.accept(
+                        visitor -> scanRange(fromOffset, Math.min(endOffset, fromOffset + OFFSETS_PER_TASK), visitor));
+            }
+        });
         return !hasLostReads;
     }
 
-    private void checkBatches(List<ShardBatch> batches) {
-        try (FieldReplay replay = new FieldReplay(fields.context, scan.memory())) {
-            visitor.accept(action -> {
-                Int2ObjectMap<RequestSet> reportedIdsByEpoch = new Int2ObjectArrayMap<>();
-                batches.forEach(batch -> checkBatch(batch, replay, reportedIdsByEpoch, action));
+    private Map<Integer, QueryIdSet> scanRange(long fromOffset, long toOffset, ReadVisitor visitor) {
+        Int2ObjectMap<QueryIdSet> idsByEpoch = new Int2ObjectArrayMap<>();
+        try (ReadChecker checker = new ReadChecker(fields, cache, scan.memory())) {
+            scan.history().scanQueryBatches(fromOffset, toOffset, stored -> {
+                QueryBatchView batch =
+                        mayHaveEarlierReads(stored.shardId(), stored.offset()) ? openBatch(stored.record()) : null;
+                for (int index = 0; batch != null && index < batch.getCount(); index++) {
+                    if (batch.getEpoch(index) >= scan.closure().epoch()) {
+                        addRepairedRead(stored, Ids.getTimeMillis(batch.getRequestId(index)));
+                    } else if (checker.isExposed(stored.shardId(), batch, index)
+                            && idsByEpoch
+                                    .computeIfAbsent(batch.getEpoch(index), _ -> new QueryIdSet())
+                                    .add(batch.getRequestId(index))) {
+                        visitor.visit(batch, index);
+                    }
+                }
+                return true;
             });
         }
+        return idsByEpoch;
     }
 
-    private void checkBatch(
-            ShardBatch batch,
-            FieldReplay replay,
-            Int2ObjectMap<RequestSet> reportedIdsByEpoch,
-            Consumer<QueryRead> action) {
-        for (QueryRead read : decodeReads(batch.batch)) {
-            if (read.epoch() >= scan.closure().epoch()) {
-                addRepairedRead(batch.shardId, Ids.getTimeMillis(read.requestId()));
-                continue;
-            }
-            RequestSet reportedIds = reportedIdsByEpoch.computeIfAbsent(read.epoch(), _ -> new RequestSet());
-            if (!reportedIds.contains(read.requestId()) && isExposed(batch.shardId, read, replay)) {
-                reportedIds.add(read.requestId());
-                action.accept(read);
-            }
-        }
+    private boolean mayHaveEarlierReads(int shardId, long offset) {
+        return fields.shardIds.get(shardId) && offset <= lastOffsets.getOrDefault(shardId, Long.MAX_VALUE);
     }
 
-    private List<QueryRead> decodeReads(StreamRecord.QueryBatch batch) {
+    private @Nullable QueryBatchView openBatch(StreamRecord record) {
+        StreamRecord.QueryBatch batch = (StreamRecord.QueryBatch) record;
         if (batch.lostCount() > 0) {
             hasLostReads = true;
         }
         try {
-            return QueryReads.decode(batch.compressedReads());
+            return new QueryBatchView(batch.compressedReads());
         } catch (MalformedDataException _) {
             // The log does not decompress a batch when it is appended. One shard's must not fail the whole list.
             hasLostReads = true;
-            return List.of();
+            return null;
         }
     }
 
-    private void addRepairedRead(int shardId, long timeMillis) {
-        if (timeMillis - repairedMillis.computeIfAbsent(shardId, _ -> timeMillis) > MAX_REORDER_MILLIS) {
-            openShardIds.remove(shardId);
+    private void addRepairedRead(StoredRecord batch, long timeMillis) {
+        if (timeMillis - repairedMillis.computeIfAbsent(batch.shardId(), _ -> timeMillis) > MAX_REORDER_MILLIS) {
+            lastOffsets.merge(batch.shardId(), batch.offset(), Math::min);
         }
-    }
-
-    private boolean isExposed(int shardId, QueryRead read, FieldReplay replay) {
-        WrittenFields.Key key = fields.findKey(shardId, read.key());
-        return key != null
-                && read.ops().stream().anyMatch(op -> observesDifference(key, read.keyVersion(), op, replay));
-    }
-
-    private boolean observesDifference(WrittenFields.Key key, long position, Op op, FieldReplay replay) {
-        if (!(op instanceof Op.FieldOp fieldOp)) {
-            return cache.getKey(key.table(), key.row(), replay).isDirty(position);
-        }
-        int row = key.table().findField(key.row(), fieldOp.field());
-        if (row == NameTable.NOT_FOUND) {
-            return false;
-        }
-        return op instanceof Op.AtLeast atLeast
-                ? cache.getField(key.table(), row, true, replay).changesAtLeast(position, atLeast)
-                : cache.getField(key.table(), row, false, replay).isDirty(position);
     }
 }

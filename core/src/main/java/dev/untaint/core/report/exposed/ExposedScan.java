@@ -10,6 +10,7 @@ import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.ShardAccess;
+import java.util.Map;
 import java.util.Set;
 
 /** Lists one log group's part of the exposed queries, which {@link ExposedList} combines. It runs once. */
@@ -26,8 +27,11 @@ public final class ExposedScan {
         this.output = output;
     }
 
-    public void run() {
-        boolean complete = ExposedQueries.find(scan, this::flushAndReportGaps, this::writeReads);
+    /** Without rows, the part is for {@link ExposedCount}. */
+    public void run(boolean withRows) {
+        boolean complete = withRows
+                ? ExposedQueries.find(scan, this::flushAndReportGaps, this::writeReads)
+                : ExposedQueries.scanRanges(scan, this::flushAndReportGaps, this::writeIds);
         String groupName = "log group " + group;
         if (!scan.isReplayable()) {
             output.addBlock(new ReportBlock.Gap("query records have expired in " + groupName));
@@ -52,6 +56,13 @@ public final class ExposedScan {
                 output.addBlock(new ReportBlock.Gap("shard " + name + " may have lost query records in a crash"));
             }
         }
+    }
+
+    /** Each task writes a block, which fails and so ends the scan once its reader has gone. */
+    private void writeIds(ExposedQueries.RangeScan range) {
+        Map<Integer, QueryIdSet> idsByEpoch = range.scanRange((_, _) -> {});
+        idsByEpoch.putIfAbsent(0, new QueryIdSet());
+        idsByEpoch.forEach((epoch, ids) -> output.addBlock(new ReportBlock.ExposedIds(epoch, ids.encode())));
     }
 
     private void writeReads(ScanTasks.Results<QueryRead> reads) {

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Counts a closure's requests and writes by service, handler and time. The buckets double whenever the times span too
  * many, and stay aligned, so the cells of the groups add up exactly. One thread uses it at a time.
  */
-final class Activity {
+public final class Activity {
     private static final int MAX_BUCKET_SPAN = 120;
 
-    record HandlerCounts(String service, String handler, long requests, long markedRequests, long writes) {}
+    public record HandlerCounts(String service, String handler, long requests, long markedRequests, long writes) {}
 
-    record Series(String service, List<Long> requests, List<Long> writes) {}
+    public record Series(String service, List<Long> requests, List<Long> writes) {}
 
-    record Timeline(@Nullable String start, long bucketSeconds, List<Series> services) {}
+    public record Timeline(@Nullable String start, long bucketSeconds, List<Series> services) {}
 
     private record CellKey(String service, String handler, long bucket) {}
 
@@ -42,6 +42,10 @@ final class Activity {
             finerCells.forEach(this::mergeCell);
         }
         mergeCell(cell);
+    }
+
+    boolean isSameBucket(long firstMillis, long secondMillis) {
+        return firstMillis / bucketMillis == secondMillis / bucketMillis;
     }
 
     Collection<ActivityCell> getCells() {

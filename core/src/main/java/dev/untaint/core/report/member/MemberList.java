@@ -4,96 +4,138 @@ import dev.untaint.core.report.block.ActivityCell;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.block.RowBlock;
+import dev.untaint.core.report.block.RowSink;
 import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.selection.FoundRequest;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The members of a closure from the {@link MemberScan} of every group, each once. A group that lacks a member's origin
- * cannot know whether another has it, as after the split of a shard, so those members are listed last if none has.
+ * The members of a closure from the {@link MemberScan} of every group, each once. Those whose root call no group has,
+ * such as child requests that never ran, are looked up at the end. One thread uses it, once.
  */
 public final class MemberList {
+    private static final int IDS_PER_LOOKUP = 10_000;
+
+    /** Searches the logs of all groups. */
+    public interface OriginLookup {
+        /** Passes on what the records say of each request, one result at a time. */
+        void forEachOrigin(long[] sortedIds, Consumer<FoundRequest> sink) throws InterruptedException;
+    }
+
     /** Receives what a summary counts. */
-    public interface Observer {
-        /** {@code service} and {@code handler} are those of the root call, and are empty if that is unknown. */
-        default void addMember(long requestId, long cause, String service, String handler) {}
+    interface Observer {
+        /** {@code service} and {@code handler} are those of the root calls, and are empty if those are unknown. */
+        default void addMembers(String service, String handler, long[] ids, long[] causes) {}
 
         default void addWrites(ActivityCell writes) {}
     }
 
-    private final Observer observer;
+    private final OriginLookup origins;
     private final ReportRow.Encoder encoder;
-    private final Consumer<byte[]> sink;
+    private final boolean withInputs;
+    private final ReportMemory memory;
+    private final RowSink sink;
     private final BudgetedIdSet listedIds;
-    private final ReportMemory.Allocation undescribedAllocation;
-    private final List<RowBlock> undescribedBlocks = new ArrayList<>();
-    private long undescribedCount;
+    private Observer observer = new Observer() {};
 
-    private MemberList(
-            Observer observer,
-            ReportRow.Encoder encoder,
-            Consumer<byte[]> sink,
-            BudgetedIdSet listedIds,
-            ReportMemory.Allocation undescribedAllocation) {
-        this.observer = observer;
+    public MemberList(
+            OriginLookup origins, ReportRow.Encoder encoder, boolean withInputs, ReportMemory memory, RowSink sink) {
+        this.origins = origins;
         this.encoder = encoder;
+        this.withInputs = withInputs;
+        this.memory = memory;
         this.sink = sink;
-        this.listedIds = listedIds;
-        this.undescribedAllocation = undescribedAllocation;
+        listedIds = new BudgetedIdSet(memory);
     }
 
-    /** Passes the line of each member in {@code blocks} to {@code sink}. */
-    public static void forEachLine(
-            ReportBlock.Source blocks,
-            ReportMemory memory,
-            Observer observer,
-            ReportRow.Encoder encoder,
-            Consumer<byte[]> sink)
-            throws Exception {
-        try (BudgetedIdSet listedIds = new BudgetedIdSet(memory);
+    /** As {@link #writeRows}, and counts the members. */
+    public RequestSummary summarizeRows(ReportBlock.Source blocks) throws Exception {
+        try (MemberCounter counter = new MemberCounter(memory)) {
+            observer = counter;
+            writeRows(blocks);
+            return counter.createSummary();
+        }
+    }
+
+    /** Passes each member in {@code blocks} to the sink. */
+    public void writeRows(ReportBlock.Source blocks) throws Exception {
+        List<RowBlock> undescribed = new ArrayList<>();
+        long[] undescribedBytes = {0};
+        try (listedIds;
                 ReportMemory.Allocation allocation = memory.createAllocation()) {
-            MemberList list = new MemberList(observer, encoder, sink, listedIds, allocation);
             blocks.forEachBlock(block -> {
                 if (block instanceof ReportBlock.WriteCounts(List<ActivityCell> cells)) {
                     cells.forEach(observer::addWrites);
+                } else if (block instanceof RowBlock rows && rows.getKind() == RowBlock.Kind.MEMBER) {
+                    addDescribed(rows);
                 } else if (block instanceof RowBlock rows) {
-                    list.addBlock(rows);
+                    undescribed.add(rows);
+                    undescribedBytes[0] += 2L * Long.BYTES * rows.requestIds().length;
+                    allocation.growTo(undescribedBytes[0]);
                 }
             });
-            list.undescribedBlocks.forEach(list::listUndescribed);
+            addUndescribed(undescribed);
         }
     }
 
-    private void addBlock(RowBlock block) {
-        switch (block.getKind()) {
-            case MEMBER ->
-                block.forEachLine(index -> addMember(block, index, block.getLabel(0), block.getLabel(1)), sink);
-            case UNDESCRIBED_MEMBER -> {
-                undescribedBlocks.add(block);
-                undescribedCount += block.requestIds().length;
-                undescribedAllocation.growTo(undescribedCount * 2 * Long.BYTES);
+    private void addDescribed(RowBlock block) {
+        long[] ids = block.requestIds();
+        BitSet newIndexes = new BitSet();
+        for (int index = 0; index < ids.length; index++) {
+            newIndexes.set(index, listedIds.add(ids[index]));
+        }
+        observer.addMembers(
+                block.getLabel(0),
+                block.getLabel(1),
+                newIndexes.stream().mapToLong(index -> ids[index]).toArray(),
+                newIndexes.stream().mapToLong(index -> block.causes()[index]).toArray());
+        if (newIndexes.cardinality() == ids.length) {
+            sink.addBlock(block);
+        } else {
+            block.forEachLine(newIndexes::get, sink::addLine);
+        }
+    }
+
+    private void addUndescribed(List<RowBlock> blocks) throws InterruptedException {
+        Long2LongOpenHashMap causesById = new Long2LongOpenHashMap();
+        for (RowBlock block : blocks) {
+            for (int index = 0; index < block.requestIds().length; index++) {
+                if (listedIds.add(block.requestIds()[index])) {
+                    causesById.put(block.requestIds()[index], block.causes()[index]);
+                }
             }
-            default -> throw new IllegalStateException("unexpected block of kind " + block.getKind());
-        }
-    }
-
-    private void listUndescribed(RowBlock block) {
-        for (int index = 0; index < block.requestIds().length; index++) {
-            if (addMember(block, index, "", "")) {
-                sink.accept(encoder.encodeRow(
-                        new ReportRow.Member(block.requestIds()[index], block.causes()[index], null, false)));
+            if (causesById.size() >= IDS_PER_LOOKUP) {
+                lookUpMembers(causesById);
             }
         }
+        if (!causesById.isEmpty()) {
+            lookUpMembers(causesById);
+        }
     }
 
-    /** Returns false if the member at {@code index} of {@code block} has been listed. */
-    private boolean addMember(RowBlock block, int index, String service, String handler) {
-        boolean isNew = listedIds.add(block.requestIds()[index]);
-        if (isNew) {
-            observer.addMember(block.requestIds()[index], block.causes()[index], service, handler);
-        }
-        return isNew;
+    /** Lists the members, and removes them from {@code causesById}. */
+    private void lookUpMembers(Long2LongOpenHashMap causesById) throws InterruptedException {
+        origins.forEachOrigin(causesById.keySet().longStream().sorted().toArray(), origin -> {
+            if (origin.rootCall() != null && causesById.containsKey(origin.getId())) {
+                addMember(origin.getId(), causesById.remove(origin.getId()), origin);
+            }
+        });
+        causesById.forEach((id, cause) -> addMember(id, cause, null));
+        causesById.clear();
+    }
+
+    private void addMember(long id, long cause, @Nullable FoundRequest origin) {
+        FoundRequest.RootCall call = origin == null ? null : origin.rootCall();
+        observer.addMembers(
+                call == null ? "" : call.service(), call == null ? "" : call.handler(), new long[] {id}, new long[] {
+                    cause
+                });
+        sink.addLine(encoder.encodeRow(new ReportRow.Member(id, cause, origin, withInputs)));
     }
 }

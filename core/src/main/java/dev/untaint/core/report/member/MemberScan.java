@@ -1,12 +1,12 @@
 package dev.untaint.core.report.member;
 
-import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
-import dev.untaint.core.history.Index;
-import dev.untaint.core.history.Terms;
+import dev.untaint.core.history.WriteCursor;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.block.ActivityCell;
@@ -16,22 +16,16 @@ import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.selection.FoundRequest;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Reads the steps of a closure's members in one log group, in parallel tasks. It lists the members whose origin is in
- * the group, and counts the writes of all. The group of the shard in a member's id lists it even without its origin.
- *
- * <p>A request's origin is where its id was created: the first step of a client's request, or the step that sent a
- * child request. So a child request has a row even if it never ran.
+ * Lists the members whose root call has started in one log group, and counts the writes of all members there. It reads
+ * the columns that the trace has read, and the log only for inputs. The group of the shard in a member's id lists it
+ * even without its root call.
  */
 public final class MemberScan {
-    private static final int MAX_BUFFERED_OFFSETS = 1 << 16;
-
     private final ClosureScan scan;
     private final boolean undoneOnly;
     private final PartOutput output;
@@ -49,94 +43,62 @@ public final class MemberScan {
     }
 
     public void run() {
-        scan.tasks().forEachMemberBatch(scan.closure(), members -> new Task(members).run());
+        scan.tasks().forEachMemberBatch(scan.closure(), members -> {
+            listMembers(members);
+            if (!undoneOnly) {
+                countWrites(members);
+            }
+        });
         output.addBlock(new ReportBlock.WriteCounts(List.copyOf(activity.getCells())));
     }
 
-    private final class Task {
-        private final MemberBatch members;
-        private final HistoryReader reader = scan.history().createReader();
-        private final RowBlockWriter writer = output.createWriter();
-        private final Activity writes = new Activity();
-        private final BitSet listedIndexes = new BitSet();
-        private final LongArrayList offsets = new LongArrayList();
-        /** The range of the members whose steps are in {@link #offsets}. */
-        private int fromIndex;
-
-        private int toIndex;
-
-        Task(MemberBatch members) {
-            this.members = members;
-        }
-
-        void run() {
-            long fromOffset = scan.history().findFirstOffset(Ids.getTimeMillis(members.ids()[0]));
-            long toOffset = scan.history().getEndOffset();
-            for (; fromIndex < members.size(); fromIndex = toIndex) {
-                offsets.clear();
-                while (toIndex < members.size() && offsets.size() < MAX_BUFFERED_OFFSETS) {
-                    long term = Terms.ofRequest(members.ids()[toIndex++]);
-                    reader.findOffsets(Index.REQUEST, term, false, fromOffset, toOffset, Integer.MAX_VALUE, offsets);
-                }
-                readSteps();
-            }
-            for (int index = 0; index < members.size(); index++) {
-                if (needsRow(index) && localShardIds.get(Ids.getShardId(members.ids()[index]))) {
-                    addRow(index, null);
-                }
-            }
-            writer.flush();
-            synchronized (activity) {
-                writes.getCells().forEach(activity::add);
+    private void listMembers(MemberBatch members) {
+        long[] ids = members.ids();
+        long[] causes = members.causes();
+        BitSet unlisted = new BitSet();
+        IntStream.range(0, ids.length)
+                .filter(index -> !undoneOnly || causes[index] != MemberBatch.MARKED)
+                .forEach(unlisted::set);
+        RowBlockWriter writer = output.createWriter();
+        HistoryReader log = scan.history().createReader();
+        WriteCursor starts = findSteps(StepColumn.STARTS, ids);
+        for (RecordView start; (start = starts.readNext()) != null; ) {
+            int index = members.indexOf(start.getRequestId());
+            RecordView record = !unlisted.get(index) ? null : undoneOnly ? log.read(starts.getOffset()) : start;
+            if (record != null && record.decode() instanceof StreamRecord.Step step && step.input() != null) {
+                FoundRequest origin = FoundRequest.ofStep(scan.topology().getShard(starts.getShardId()), step);
+                writer.addMember(new ReportRow.Member(ids[index], causes[index], origin, undoneOnly));
+                unlisted.clear(index);
             }
         }
+        unlisted.stream()
+                .filter(index -> localShardIds.get(Ids.getShardId(ids[index])))
+                .forEach(index -> writer.addMember(new ReportRow.Member(ids[index], causes[index], null, undoneOnly)));
+        writer.flush();
+    }
 
-        /** Reads each step once, even if it sent many of the members. */
-        private void readSteps() {
-            Arrays.sort(offsets.elements(), 0, offsets.size());
-            for (int index = 0; index < offsets.size(); index++) {
-                reader.prefetchFrom(offsets, index);
-                boolean isRepeat = index > 0 && offsets.getLong(index) == offsets.getLong(index - 1);
-                RecordView view = isRepeat ? null : reader.read(offsets.getLong(index));
-                if (view != null && view.decode() instanceof StreamRecord.Step step) {
-                    addStep(scan.topology().getShard(reader.getShardId()), step);
-                }
-            }
-        }
-
-        private void addStep(ShardInfo shard, StreamRecord.Step step) {
-            int index = findMember(step.request().id());
-            if (step.input() != null && step.request().parentId() == Ids.NONE && needsRow(index)) {
-                addRow(index, FoundRequest.ofStep(shard, step));
-            }
+    private void countWrites(MemberBatch members) {
+        Activity writes = new Activity();
+        WriteCursor steps = findSteps(StepColumn.WRITES, members.ids());
+        for (RecordView step; (step = steps.readNext()) != null; ) {
             long writeCount = 0;
-            for (Op op : step.ops()) {
-                if (op instanceof Op.Write) {
-                    writeCount++;
-                } else if (op instanceof Op.Send send && needsRow(findMember(send.childId()))) {
-                    addRow(findMember(send.childId()), FoundRequest.ofChild(step.request(), send));
-                }
+            for (OpCursor op = step.rewindOps(); op.next(); ) {
+                writeCount += op.getKind().hasField() && !op.getKind().isRead() ? 1 : 0;
             }
-            if (!undoneOnly && index >= 0 && writeCount > 0) {
-                long timeMillis = Ids.getTimeMillis(step.request().id());
-                writes.add(new ActivityCell(shard.service(), step.handler(), timeMillis, 0, 0, writeCount));
+            if (writeCount > 0) {
+                String service = scan.topology().getShard(steps.getShardId()).service();
+                long timeMillis = Ids.getTimeMillis(step.getRequestId());
+                writes.add(new ActivityCell(service, step.getHandler().toString(), timeMillis, 0, 0, writeCount));
             }
         }
-
-        /** Returns a negative index for a request outside the current range. */
-        private int findMember(long requestId) {
-            return Arrays.binarySearch(members.ids(), fromIndex, toIndex, requestId);
+        synchronized (activity) {
+            writes.getCells().forEach(activity::add);
         }
+    }
 
-        private boolean needsRow(int index) {
-            return index >= 0
-                    && !listedIndexes.get(index)
-                    && !(undoneOnly && members.causes()[index] == MemberBatch.MARKED);
-        }
-
-        private void addRow(int index, @Nullable FoundRequest origin) {
-            listedIndexes.set(index);
-            writer.addMember(new ReportRow.Member(members.ids()[index], members.causes()[index], origin, undoneOnly));
-        }
+    private WriteCursor findSteps(StepColumn column, long[] ids) {
+        History history = scan.history();
+        return history.createReader()
+                .findSteps(column, ids, history.findFirstOffset(Ids.getTimeMillis(ids[0])), history.getEndOffset());
     }
 }

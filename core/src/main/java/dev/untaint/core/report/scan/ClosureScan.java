@@ -24,7 +24,19 @@ public record ClosureScan(
         Closure closure,
         List<Closure> earlierClosures,
         ScanTasks tasks,
-        ReportMemory memory) {
+        ReportMemory memory,
+        boolean committed) {
+    /** Creates the scan of a plan. */
+    public ClosureScan(
+            History history,
+            Topology topology,
+            Closure closure,
+            List<Closure> earlierClosures,
+            ScanTasks tasks,
+            ReportMemory memory) {
+        this(history, topology, closure, earlierClosures, tasks, memory, false);
+    }
+
     public interface StepVisitor {
         void visit(long offset, ShardInfo shard, RecordView step);
     }

@@ -1,5 +1,6 @@
 package dev.untaint.core.report.scan;
 
+import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.FoldState;
@@ -7,13 +8,14 @@ import dev.untaint.core.trace.read.EventLoader;
 import dev.untaint.core.trace.read.FieldName;
 import dev.untaint.core.trace.read.LargeRecordCache;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds one field of a final closure record by record, and shows each to a visitor. It keeps no timeline. One thread
  * uses it at a time.
  */
 public final class FieldReplay implements AutoCloseable {
-    private static final int PAGE_RECORDS = 4_096;
+    static final int PAGE_RECORDS = 4_096;
 
     public interface Visitor {
         /** {@code record} has the events of one record, with the reads of members. Both states are only lent. */
@@ -34,10 +36,7 @@ public final class FieldReplay implements AutoCloseable {
 
     /** Returns the state at {@code toOffset}, or before the first record that sees the closure's own repair. */
     public FoldState replay(FieldName name, long fromOffset, long toOffset, Visitor visitor) {
-        if (name.keyTerm != lastKeyTerm) {
-            lastKeyTerm = name.keyTerm;
-            loader.clearLargeRecords();
-        }
+        selectKey(name);
         FoldState state = context.earlierClosures.createInitialState(fromOffset, name.field);
         for (long nextOffset = fromOffset; nextOffset < toOffset; ) {
             nextOffset = loader.findOffsets(name, nextOffset, toOffset, PAGE_RECORDS, offsets);
@@ -57,6 +56,27 @@ public final class FieldReplay implements AutoCloseable {
             }
         }
         return state;
+    }
+
+    /** Returns the state of a counter at {@code toOffset}, or null if it needs a {@link #replay}. */
+    public WrittenCounter.@Nullable State summarizeCounter(
+            WrittenCounter counter, FieldName name, long fromOffset, long toOffset) {
+        selectKey(name);
+        WrittenCounter.State state = counter.findState(loader, name, fromOffset, toOffset);
+        allocation.growTo(loader.getAllocatedBytes());
+        return state;
+    }
+
+    /** Returns the reader, whose records are valid until the next replay. */
+    public HistoryReader getReader() {
+        return loader.reader;
+    }
+
+    private void selectKey(FieldName name) {
+        if (name.keyTerm != lastKeyTerm) {
+            lastKeyTerm = name.keyTerm;
+            loader.clearLargeRecords();
+        }
     }
 
     @Override

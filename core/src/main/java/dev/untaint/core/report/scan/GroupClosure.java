@@ -70,7 +70,7 @@ public record GroupClosure(
     }
 
     public ClosureScan createScan(ScanTasks tasks, ReportMemory memory) {
-        return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory);
+        return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory, committed);
     }
 
     /** Returns the cause of a member, or -1 if {@code requestId} is not one. */

@@ -5,15 +5,14 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.trace.closure.Workers;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a report's scan into tasks that run in parallel. Only the scan's own thread calls it. */
 public final class ScanTasks {
-    private static final int MEMBERS_PER_TASK = 2_048;
     private static final int TASKS_PER_PHASE = 32;
     private static final long CHUNK_BYTES = 64 << 10;
 
@@ -29,26 +28,13 @@ public final class ScanTasks {
         workers = new Workers(background);
     }
 
-    /** Runs {@code task} on disjoint batches that together have all members of {@code closure}. */
+    /**
+     * Runs {@code task} on batches that together have all members of {@code closure}. Their ranges of ids are disjoint,
+     * so each page of a column is decoded about once.
+     */
     public void forEachMemberBatch(Closure closure, Consumer<MemberBatch> task) {
-        List<List<MemberRange>> rangesByTask = new ArrayList<>();
-        int remainingCount = 0;
-        for (MemberBatch batch : closure.batches()) {
-            for (int from = 0; from < batch.size(); ) {
-                if (remainingCount == 0) {
-                    rangesByTask.add(new ArrayList<>());
-                    remainingCount = MEMBERS_PER_TASK;
-                }
-                int count = Math.min(remainingCount, batch.size() - from);
-                rangesByTask.getLast().add(new MemberRange(batch, from, from + count));
-                from += count;
-                remainingCount -= count;
-            }
-        }
-        forEach(
-                rangesByTask,
-                ranges -> task.accept(
-                        MemberBatch.merge(ranges.stream().map(MemberRange::copy).toList())));
+        MemberRanges ranges = new MemberRanges(closure.batches());
+        forEach(IntStream.range(0, ranges.getCount()).boxed().toList(), index -> task.accept(ranges.copyRange(index)));
     }
 
     /**
@@ -76,13 +62,6 @@ public final class ScanTasks {
     /** Returns a buffer that runs {@code task} on chunks of the items added to it. */
     public <T> ChunkBuffer<T> createChunkBuffer(Consumer<List<T>> task) {
         return new ChunkBuffer<>(task);
-    }
-
-    private record MemberRange(MemberBatch batch, int from, int to) {
-        MemberBatch copy() {
-            return new MemberBatch(
-                    Arrays.copyOfRange(batch.ids(), from, to), Arrays.copyOfRange(batch.causes(), from, to));
-        }
     }
 
     /** Collects the items of a sequential read until they fill one phase. */

@@ -13,9 +13,13 @@ import dev.untaint.core.trace.field.MemberWrites;
 import dev.untaint.core.trace.field.Partitions;
 import dev.untaint.core.trace.read.EventLoader;
 import dev.untaint.core.trace.read.FoldStarts;
-import java.nio.charset.StandardCharsets;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,9 @@ public final class WrittenFields {
     /** A task moves its writes into the tables once it has buffered this many operations. */
     private static final int MAX_BUFFERED_OPS = 16_384;
 
+    /** Counters take at most this fraction of the free memory. Hot ones come early, and the others are folded. */
+    private static final int COUNTER_MEMORY_DIVISOR = 8;
+
     /** A key in one of the tables. */
     public record Key(FieldTable table, int row) {}
 
@@ -37,9 +44,14 @@ public final class WrittenFields {
     /** The shards on which members wrote. */
     public final BitSet shardIds = new BitSet();
 
+    private final Map<FieldTable, Int2ObjectMap<WrittenCounter>> countersByTable = new HashMap<>();
+    private final long maxCountersPerTable;
+
     /** Throws {@link MemoryBudgetException} if the scan's memory has no room for the fields and the members. */
     public WrittenFields(ClosureScan scan) {
         context = scan.createContext();
+        maxCountersPerTable =
+                scan.memory().getFreeBytes() / COUNTER_MEMORY_DIVISOR / tables.size() / WrittenCounter.ALLOCATED_BYTES;
         List<TableWriter> writers = tables.stream()
                 .map(table -> new TableWriter(table, scan.memory().createAllocation()))
                 .toList();
@@ -47,12 +59,17 @@ public final class WrittenFields {
     }
 
     /** Returns null if no member wrote {@code key}. */
-    public @Nullable Key findKey(int shardId, String key) {
+    public @Nullable Key findKey(int shardId, ByteSlice key) {
         long serviceHash = context.getServiceHash(shardId);
-        long keyTerm = ByteSlice.computeHash(serviceHash, key);
+        long keyTerm = Terms.ofKey(serviceHash, key);
         FieldTable table = tables.get(Partitions.getIndex(keyTerm));
-        int row = table.findKey(keyTerm, serviceHash, key.getBytes(StandardCharsets.UTF_8));
+        int row = table.findKey(keyTerm, serviceHash, key.toByteArray());
         return row == NameTable.NOT_FOUND ? null : new Key(table, row);
+    }
+
+    /** Returns null unless the members have only added to the field. */
+    public @Nullable WrittenCounter findCounter(FieldTable table, int row) {
+        return Objects.requireNonNull(countersByTable.get(table)).get(row);
     }
 
     private void loadMembers(ClosureScan scan, MemberBatch members, List<TableWriter> writers) {
@@ -115,17 +132,19 @@ public final class WrittenFields {
         private final FoldStarts foldStarts = new FoldStarts(context.earlierClosures, loader);
         private final FieldTable table;
         private final ReportMemory.Allocation allocation;
+        private final Int2ObjectMap<WrittenCounter> counters = new Int2ObjectOpenHashMap<>();
 
         TableWriter(FieldTable table, ReportMemory.Allocation allocation) {
             this.table = table;
             this.allocation = allocation;
+            countersByTable.put(table, counters);
         }
 
         synchronized void addWrites(MemberWrites writes) {
             writes.drain(this);
             loader.clearLargeRecords();
             loader.reader.clearCache();
-            allocation.growTo(table.getAllocatedBytes());
+            allocation.growTo(table.getAllocatedBytes() + (long) counters.size() * WrittenCounter.ALLOCATED_BYTES);
         }
 
         @Override
@@ -135,7 +154,17 @@ public final class WrittenFields {
 
         @Override
         public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
+            int fieldCount = table.getFieldCount();
             int row = table.findOrAddField(keyRow, fieldTerm, field);
+            // Recorded values up to an earlier repair's commit may have writes that it has undone.
+            boolean isCountable = delta != MemberWrites.NO_DELTA && offset >= context.earlierClosures.getEndOffset();
+            if (isCountable && row == fieldCount && counters.size() < maxCountersPerTable) {
+                counters.put(row, new WrittenCounter(offset));
+            }
+            WrittenCounter counter = counters.get(row);
+            if (counter != null && !(isCountable && counter.removeAdd(delta))) {
+                counters.remove(row);
+            }
             long startOffset = table.get(row, FieldTable.Column.START_OFFSET);
             if (offset < startOffset) {
                 table.set(

@@ -34,7 +34,7 @@ public final class MemberWrites {
         void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta);
     }
 
-    static final long NO_DELTA = Long.MIN_VALUE;
+    public static final long NO_DELTA = Long.MIN_VALUE;
 
     private ByteWriter writer = new ByteWriter();
     private LongArrayList keyTerms = new LongArrayList();

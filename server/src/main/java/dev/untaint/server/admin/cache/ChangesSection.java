@@ -18,7 +18,7 @@ record ChangesSection(RowFile changes, RowFile effects, RowFile violations, Chan
                 case EFFECT -> effects;
                 default -> violations;
             };
-            block.forEachLine(file::append);
+            file.addBlock(block);
         });
         for (RowFile file : List.of(changes, effects, violations)) {
             file.finish();

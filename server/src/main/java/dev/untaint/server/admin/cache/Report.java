@@ -3,6 +3,7 @@ package dev.untaint.server.admin.cache;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.exposed.ExposedCount;
 import dev.untaint.core.report.exposed.ExposedList;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
@@ -42,6 +43,7 @@ public final class Report implements AutoCloseable {
     private final ReportSection<Result<RequestsSection>> requests;
     private final ReportSection<Result<ChangesSection>> changes;
     private final ReportSection<Result<RowFile>> exposed;
+    private final ReportSection<Result<Long>> exposedCount;
     private final ReportSection<WorklistSection> worklist;
     private List<Object> worklistVersion = List.of();
 
@@ -50,9 +52,12 @@ public final class Report implements AutoCloseable {
         this.createdMillis = createdMillis;
         this.sources = sources;
         requests = createSection(
-                ReportPart.MEMBERS, (blocks, files, memory) -> RequestsSection.build(blocks, files.call(), memory));
+                ReportPart.MEMBERS,
+                (blocks, files, memory) -> RequestsSection.build(sources.groups(), blocks, files.call(), memory));
         changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
         exposed = createSection(ReportPart.EXPOSED, this::buildExposed);
+        exposedCount = createSection(
+                ReportPart.EXPOSED_COUNT, (blocks, _, memory) -> ExposedCount.countQueries(blocks, memory));
         worklist = new ReportSection<>(
                 sources.directory(),
                 sources.budget(),
@@ -68,8 +73,9 @@ public final class Report implements AutoCloseable {
         return Json.formatTime(createdMillis);
     }
 
+    /** Ignores the exposed queries, for which nobody need wait. */
     boolean isRunning() {
-        return Stream.of(requests, changes, exposed, worklist).anyMatch(ReportSection::isRunning);
+        return Stream.of(requests, changes, worklist).anyMatch(ReportSection::isRunning);
     }
 
     /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
@@ -115,6 +121,7 @@ public final class Report implements AutoCloseable {
     public void retryUnresponsiveShards() throws InterruptedException {
         retryUnresponsiveShards(changes);
         retryUnresponsiveShards(exposed);
+        retryUnresponsiveShards(exposedCount);
     }
 
     private <T> void retryUnresponsiveShards(ReportSection<Result<T>> section) throws InterruptedException {
@@ -124,7 +131,7 @@ public final class Report implements AutoCloseable {
         }
     }
 
-    /** Returns the sections that are ready. {@code changes} and {@code exposed} run in turn, to need less memory. */
+    /** Returns the sections that are ready. {@code exposed} starts last, so that it delays no other. */
     public ObjectNode createSummary() throws InterruptedException {
         ObjectNode json = Json.createObject()
                 .put("ready", false)
@@ -138,9 +145,8 @@ public final class Report implements AutoCloseable {
             changes.start();
             requests.start();
             json.set("changes", summarizeSection(changes, ChangesSection::summary));
-            exposed.start();
             json.set("requests", summarizeSection(requests, RequestsSection::describeSummary));
-            json.set("exposed", summarizeSection(exposed, rows -> Map.of("total", rows.getRowCount())));
+            json.set("exposed", summarizeSection(exposedCount, count -> Map.of("total", count)));
             return json.put("ready", true);
         } catch (ApiException error) {
             if (!error.isNotReady() && !error.isUnavailable()) {
@@ -152,7 +158,7 @@ public final class Report implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(requests, changes, exposed, worklist).forEach(ReportSection::close);
+        Stream.of(requests, changes, exposed, exposedCount, worklist).forEach(ReportSection::close);
     }
 
     private static <T> ObjectNode summarizeSection(ReportSection<Result<T>> section, Function<T, Object> getSummary)
@@ -172,7 +178,7 @@ public final class Report implements AutoCloseable {
             throws Exception {
         try (SpooledBlocks blocks = SpooledBlocks.readAll(source, sources.directory())) {
             RowFile rows = files.call();
-            ExposedList.forEachLine(blocks, memory, rows::append);
+            ExposedList.forEachLine(blocks, memory, rows::addLine);
             rows.finish();
             return rows;
         }

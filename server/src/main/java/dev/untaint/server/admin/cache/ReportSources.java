@@ -23,6 +23,7 @@ import java.util.Set;
  */
 record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, MemoryBudget budget) {
     private static final Duration CLOSURE_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SUBJECT_CHECK_INTERVAL = Duration.ofMillis(250);
 
     /** Returns what a report of the repair describes now, or throws 409 if the repair is cancelled. */
     Report.Subject getSubject(long repairId) {
@@ -44,7 +45,15 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
             while (!isReadable(subject)) {
                 Thread.sleep(CLOSURE_POLL_INTERVAL);
             }
-            GroupReportEndpoints.mergeParts(groups, subject.repairId(), part).forEachBlock(sink);
+            long[] checkedNanos = {System.nanoTime()};
+            GroupReportEndpoints.mergeParts(groups, subject.repairId(), part).forEachBlock(block -> {
+                // A failure closes the group's connection, which ends its scan.
+                if (System.nanoTime() - checkedNanos[0] > SUBJECT_CHECK_INTERVAL.toNanos()) {
+                    requireCurrent(subject);
+                    checkedNanos[0] = System.nanoTime();
+                }
+                sink.accept(block);
+            });
             requireCurrent(subject);
         };
     }

@@ -1,18 +1,24 @@
 package dev.untaint.server.admin.cache;
 
 import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.report.member.RequestSummary;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.repair.ApplyBound;
+import dev.untaint.server.admin.routing.GroupCalls;
+import dev.untaint.server.admin.search.Lookups;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The members of a closure. */
 record RequestsSection(RowFile rows, RequestSummary summary) {
-    static RequestsSection build(ReportBlock.Source blocks, RowFile rows, ReportMemory memory) throws Exception {
-        RequestSummary summary = RequestSummary.build(blocks, memory, RowJson::encodeRow, rows::append);
+    static RequestsSection build(GroupCalls groups, ReportBlock.Source blocks, RowFile rows, ReportMemory memory)
+            throws Exception {
+        RequestSummary summary = new MemberList(
+                        new Lookups(groups).createOriginLookup(false), RowJson::encodeRow, false, memory, rows)
+                .summarizeRows(blocks);
         rows.finish();
         return new RequestsSection(rows, summary);
     }

@@ -28,12 +28,12 @@ public record WorklistSection(Worklist worklist, RowFile rows) {
                 .forEachRowBlock(block -> block.forEachLine(line -> {
                     ObjectNode row = Json.parseRow(line);
                     if (worklist.addEffect(getCategory(row), getEffectId(row))) {
-                        rows.append(line);
+                        rows.addLine(line);
                     }
                 }));
         groups.merge(GroupReportEndpoints.getPath(repairId, RESUBMISSION_PART)).forEachRow(row -> {
             if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row))) {
-                rows.append(Json.MAPPER.writeValueAsBytes(row));
+                rows.addLine(Json.MAPPER.writeValueAsBytes(row));
             }
         });
         rows.finish();

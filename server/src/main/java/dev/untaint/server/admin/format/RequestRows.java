@@ -43,7 +43,7 @@ public final class RequestRows {
         return withInput ? row.set("input", Json.parseDocument(call.input())) : row;
     }
 
-    /** The inverse of {@link #createRow}, without the input. */
+    /** The inverse of {@link #createRow}. */
     public static FoundRequest parseRow(JsonNode row) {
         return new FoundRequest(
                 new RequestInfo(
@@ -56,7 +56,7 @@ public final class RequestRows {
                                 Json.getText(row, "service").intern(),
                                 Json.getText(row, "key"),
                                 Json.getText(row, "handler").intern(),
-                                NO_INPUT)
+                                row.has("input") ? Json.MAPPER.writeValueAsBytes(row.get("input")) : NO_INPUT)
                         : null);
     }
 

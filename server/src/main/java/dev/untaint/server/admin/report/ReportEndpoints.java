@@ -27,6 +27,7 @@ import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.Routing;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
+import dev.untaint.server.admin.search.Lookups;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -167,7 +168,14 @@ public final class ReportEndpoints {
                 if (list == RepairList.EXPOSED) {
                     ExposedList.forEachLine(blocks, memory, sink);
                 } else if (hasMembers) {
-                    MemberList.forEachLine(blocks, memory, new MemberList.Observer() {}, RowJson::encodeRow, sink);
+                    boolean withInputs = list == RepairList.UNDONE;
+                    new MemberList(
+                                    new Lookups(groups).createOriginLookup(withInputs),
+                                    RowJson::encodeRow,
+                                    withInputs,
+                                    memory,
+                                    sink::accept)
+                            .writeRows(blocks);
                 } else {
                     blocks.forEachRowBlock(block -> block.forEachLine(sink));
                 }

@@ -55,9 +55,9 @@ public final class GroupReportEndpoints {
     private void sendPart(Context context, ReportPart part) throws Exception {
         GroupClosure source = services.readClosure(context);
         if (part.isScan(source)) {
-            scans.requireCapacity();
+            scans.requireCapacity(part);
             OutputStream body = startResponse(context);
-            scans.run(tasks -> writePart(part, source, tasks, body));
+            scans.run(part, tasks -> writePart(part, source, tasks, body));
         } else {
             writePart(part, source, new ScanTasks(null), startResponse(context));
         }

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.scan;
 
+import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.transport.BackgroundPool;
@@ -12,39 +13,33 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs the scans that take time in proportion to an incident, few at a time. Each has a pool of its own, so that a slow
- * reader blocks no other scan. The pools leave a busy machine's cores to live traffic, as a tracer's does.
+ * Runs the scans that take time in proportion to an incident, one at a time in each of two queues, so that
+ * no scan of the log delays a summary. Each has a pool of its own, which leaves a busy machine's cores to live traffic.
  */
 public final class ScanThreads implements AutoCloseable {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-    private static final int MAX_RUNNING_SCANS = Math.clamp(CORE_COUNT / 4, 1, 2);
 
     /** A thread's buffers and its copies of large records are outside the memory budget, and take a part of this. */
     private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
 
     private static final int THREADS_PER_SCAN =
-            Math.clamp(Math.min(CORE_COUNT / 2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD), 1, 8);
+            Math.clamp(Math.min(CORE_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD), 1, 8);
     private static final int MAX_WAITING_SCANS = 16;
 
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            MAX_RUNNING_SCANS,
-            MAX_RUNNING_SCANS,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("admin-scan-", 0).daemon().factory());
+    private final ThreadPoolExecutor logExecutor = createExecutor();
+    private final ThreadPoolExecutor indexExecutor = createExecutor();
 
     /** Throws 503 if too many scans are waiting. */
-    void requireCapacity() {
-        if (executor.getQueue().size() >= MAX_WAITING_SCANS) {
+    void requireCapacity(ReportPart part) {
+        if (selectExecutor(part).getQueue().size() >= MAX_WAITING_SCANS) {
             throw ApiException.createUnavailable("the limit of " + MAX_WAITING_SCANS + " waiting scans is reached");
         }
     }
 
     /** Runs {@code scan} after those that are waiting, and waits for it. */
-    void run(Consumer<ScanTasks> scan) throws Exception {
+    void run(ReportPart part, Consumer<ScanTasks> scan) throws Exception {
         CompletableFuture<ScanTasks> result = new CompletableFuture<>();
-        executor.execute(() -> {
+        selectExecutor(part).execute(() -> {
             // Closing the pool waits for the scan.
             try (BackgroundPool pool = new BackgroundPool(Runnable::run, THREADS_PER_SCAN)) {
                 ScanTasks tasks = new ScanTasks(pool);
@@ -65,6 +60,21 @@ public final class ScanThreads implements AutoCloseable {
     @Override
     public void close() {
         // No interrupt, which would close the history's files. A scan ends when its connection does.
-        executor.shutdown();
+        logExecutor.shutdown();
+        indexExecutor.shutdown();
+    }
+
+    private ThreadPoolExecutor selectExecutor(ReportPart part) {
+        return part.readsLog() ? logExecutor : indexExecutor;
+    }
+
+    private static ThreadPoolExecutor createExecutor() {
+        return new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("admin-scan-", 0).daemon().factory());
     }
 }

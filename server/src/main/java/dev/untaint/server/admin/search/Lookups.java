@@ -3,6 +3,7 @@ package dev.untaint.server.admin.search;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.selection.RequestSource;
 import dev.untaint.server.admin.format.ApiException;
@@ -30,6 +31,13 @@ public record Lookups(GroupCalls groups) implements RequestSource {
     public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) throws InterruptedException {
         forEachRow(
                 selector, false, row -> visitor.visit(RequestRows.parseRow(row), RequestRows.getUndoingRepairId(row)));
+    }
+
+    public MemberList.OriginLookup createOriginLookup(boolean withInputs) {
+        return (ids, sink) -> forEachRow(
+                new Selector(null, 0, Long.MAX_VALUE, ids, null),
+                withInputs,
+                row -> sink.accept(RequestRows.parseRow(row)));
     }
 
     /** A repair can be created while a group is down. That group counts as having older records. */

@@ -16,7 +16,7 @@ class RowFileTest {
     Path directory;
 
     @Test
-    void refusesTheCursorOfAnotherFileAndOneInsideARow() throws IOException {
+    void refusesTheCursorOfAnotherFileAndOnePastTheEnd() throws IOException {
         try (RowFile rows = createFile();
                 RowFile other = createFile()) {
             String cursor =
@@ -34,7 +34,7 @@ class RowFileTest {
 
     private RowFile createFile() throws IOException {
         RowFile rows = new RowFile(directory);
-        IntStream.range(0, 3).forEach(index -> rows.append(Json.MAPPER.writeValueAsBytes(Map.of("index", index))));
+        IntStream.range(0, 3).forEach(index -> rows.addLine(Json.MAPPER.writeValueAsBytes(Map.of("index", index))));
         rows.finish();
         return rows;
     }
