@@ -172,7 +172,7 @@ final class LogFiles {
         deleteSegments(segments);
     }
 
-    private List<Segment> listSegments() throws IOException {
+    List<Segment> listSegments() throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (Path path : DurableFiles.listChildren(segmentDirectory)) {
             Matcher name = SEGMENT_NAME.matcher(String.valueOf(path.getFileName()));
@@ -195,7 +195,7 @@ final class LogFiles {
     }
 
     /** A file with the inclusive range of indexes in its name. An open segment ends at {@link Long#MAX_VALUE}. */
-    private record Segment(Path path, long startIndex, long endIndex) {
+    record Segment(Path path, long startIndex, long endIndex) {
         boolean isOpen() {
             return endIndex == Long.MAX_VALUE;
         }

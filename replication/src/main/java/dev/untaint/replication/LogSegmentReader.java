@@ -25,6 +25,7 @@ final class LogSegmentReader {
 
     private final byte[] content;
     private int validBytes;
+    private int lastEntryStart;
 
     /** Where the last entry that was decoded ends according to its length, even if it is invalid. */
     private long entryEnd = HEADER_BYTES;
@@ -59,11 +60,21 @@ final class LogSegmentReader {
             if (entry.getIndex() != expectedIndex) {
                 return null;
             }
+            lastEntryStart = validBytes;
             validBytes = (int) entryEnd;
             return TermIndex.valueOf(entry);
         } catch (IOException malformed) {
             return null;
         }
+    }
+
+    int getValidBytes() {
+        return validBytes;
+    }
+
+    /** Returns the last entry that was read, with its length and its checksum. */
+    byte[] copyLastEntry() {
+        return Arrays.copyOfRange(content, lastEntryStart, validBytes);
     }
 
     /** Returns the header and the entries that have been read. */

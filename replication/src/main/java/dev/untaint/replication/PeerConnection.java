@@ -34,7 +34,8 @@ final class PeerConnection implements Closeable {
         CHECK_READINESS,
         START_ELECTION,
         CHECK_INTEGRITY,
-        CREATE_CHECKPOINT
+        CREATE_CHECKPOINT,
+        FETCH_ENTRIES
     }
 
     private static final int ACCEPTED = 0;

@@ -46,6 +46,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private final CheckpointTransfer transfer;
     private final CheckpointFetcher fetcher;
     private final CheckpointRepairer repairer;
+    private final SegmentRepairer segmentRepairer;
     private final Quarantine quarantine;
     private final MachineFailures failures = new MachineFailures();
     private final Thread thread;
@@ -74,6 +75,7 @@ final class ReplicaSupervisor implements RaftReplica {
         quarantine = context.logFiles().getQuarantine();
         transfer = new CheckpointTransfer(options, context.network(), context.checkpoints());
         repairer = new CheckpointRepairer(context, transfer);
+        segmentRepairer = new SegmentRepairer(context);
         fetcher = new CheckpointFetcher(options, transfer);
         thread = options.newThreadBuilder("supervisor").unstarted(this::superviseReplica);
     }
@@ -302,6 +304,7 @@ final class ReplicaSupervisor implements RaftReplica {
         lineage.getFile().loadOnce();
         fetcher.installStagedCheckpoint();
         context.checkpoints().loadNewest();
+        segmentRepairer.repairSegments(context.checkpoints().getLastEntry().getIndex());
         TermIndex lastEntry = context.logFiles().repairLog(context.checkpoints().getLastEntry());
         if (lastEntry.compareTo(expectedLastEntry) < 0) {
             guard.resetVoteFloor();
@@ -456,6 +459,7 @@ final class ReplicaSupervisor implements RaftReplica {
             }
             case FETCH_CHECKPOINT ->
                 CheckpointSource.serveCheckpoint(connection, context.checkpoints(), this::reportCorruption);
+            case FETCH_ENTRIES -> segmentRepairer.handleFetch(connection, session == null && storedStatus == null);
             case CREATE_CHECKPOINT -> requireSession().handleCreateCheckpoint(connection);
             case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection);
             case START_ELECTION -> requireSession().handleStartElection(connection);
