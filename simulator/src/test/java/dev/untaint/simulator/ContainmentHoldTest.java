@@ -23,6 +23,7 @@ import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.Test;
 class ContainmentHoldTest {
     private static final Instruction EMIT = new Instruction.Emit(EffectType.PAYOUT, 0);
     private static final Instruction GET_A = call(Program.createQuery(A, GET));
+    private static final Instruction SLEEP = new Instruction.Sleep(2_000);
+    private static final Instruction LONG_SLEEP = new Instruction.Sleep(15_000);
     private static final long SHORT_RETENTION_MILLIS = 4_000;
     private static final String ACCOMPLICE = "accomplice";
 
@@ -260,7 +263,10 @@ class ContainmentHoldTest {
         containPrincipal(FORGER);
         EffectSink sink = scenario.getSimulation().getSink();
         sink.setFailureProbability(1);
-        scenario.runCommand(USER, B, EMIT, new Instruction.Sleep(2_000), GET_A);
+        ClientRequest writer = scenario.startCommand(USER, B, set(1), SLEEP, GET_A);
+        scenario.runFor(100);
+        scenario.runCommand(USER, B, GET, EMIT);
+        scenario.waitForOutcome(writer);
         scenario.runFor(1_000);
         int attemptCount = sink.getDeliveries().size();
         sink.setFailureProbability(0);
@@ -268,6 +274,62 @@ class ContainmentHoldTest {
         assertThat(attemptCount).isPositive();
         assertEffects(attemptCount, 1);
         liftAndVerify(attemptCount + 1);
+    }
+
+    @Test
+    void effectIsHeldIfItsRequestReadsTheForgeryLater() {
+        holdTaintedEffect(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.runCommand(USER, B, EMIT, SLEEP, GET_A);
+        scenario.runCommand(USER, A, call(Program.createCommand(B, EMIT)), SLEEP, GET);
+        scenario.runCommand(USER, A, createSend(0, createSend(0, EMIT)), SLEEP, GET);
+
+        assertEffects(0, 4);
+        liftAndVerify(4);
+    }
+
+    @Test
+    void effectOfARunningRequestCountsAsHeldAndDelaysNoOther() {
+        holdTaintedEffect(ClusterOptions.LONG_RETENTION_MILLIS);
+        ClientRequest request = scenario.startCommand(USER, A, EMIT, createSend(0, EMIT), LONG_SLEEP);
+        scenario.runCommand(USER, B, EMIT);
+        assertEffects(1, 3);
+        for (int poll = 0; poll < 500; poll++) {
+            scenario.runFor(10);
+            assertThat(getStatus().heldEffects()).isEqualTo(3);
+        }
+
+        scenario.waitForOutcome(request);
+        assertEffects(3, 1);
+        liftAndVerify(4);
+    }
+
+    @Test
+    void crashOfTheRootCallReleasesAnEffectOnlyIfNoCalleeRuns() {
+        holdTaintedEffect(ClusterOptions.LONG_RETENTION_MILLIS);
+        scenario.startCommand(USER, B, EMIT, LONG_SLEEP, GET_A);
+        scenario.startCommand(USER, B, EMIT, call(Program.createCommand(A, LONG_SLEEP, GET)));
+        restartShardOfB();
+        assertEffects(1, 2);
+
+        scenario.runFor(15_000);
+        assertEffects(1, 2);
+        liftAndVerify(3);
+    }
+
+    @Test
+    void effectIsHeldWhileAnIdempotencyKeyCanResumeItsRequest() {
+        holdTaintedEffect(ClusterOptions.LONG_RETENTION_MILLIS);
+        Program tainted = Program.createCommand(B, EMIT, SLEEP, GET_A);
+        Program clean = Program.createCommand(B, EMIT, SLEEP, GET);
+        submitWithKey(tainted, "tainted");
+        submitWithKey(clean, "clean");
+        restartShardOfB();
+        assertEffects(0, 3);
+
+        scenario.waitForOutcome(submitWithKey(tainted, "tainted"));
+        scenario.waitForOutcome(submitWithKey(clean, "clean"));
+        assertEffects(1, 2);
+        liftAndVerify(3);
     }
 
     @Test
@@ -321,6 +383,19 @@ class ContainmentHoldTest {
 
     private static Instruction createSend(long delayMillis, Instruction... instructions) {
         return new Instruction.Send(Program.createCommand(B, instructions), delayMillis);
+    }
+
+    private ClientRequest submitWithKey(Program program, String idempotencyKey) {
+        return scenario.getSimulation()
+                .getClients()
+                .submit(scenario.getShard(B).getNewestInstance(), USER, program, idempotencyKey);
+    }
+
+    private void restartShardOfB() {
+        scenario.runFor(500);
+        scenario.getShard(B).getProcess().crash();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(B);
     }
 
     private void assertChildren(long expectedValue, int heldCount) {

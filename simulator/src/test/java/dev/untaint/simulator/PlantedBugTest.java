@@ -3,8 +3,10 @@ package dev.untaint.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.EndedRequest;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.simulator.cluster.Cluster;
@@ -72,6 +74,21 @@ class PlantedBugTest {
                 "the tainted effect",
                 plantFilter(envelope -> envelope.message() instanceof StreamMessage.HoldVerdict verdict
                         ? envelope.withMessage(new StreamMessage.HoldVerdict(verdict.checkId(), new long[0]))
+                        : envelope));
+    }
+
+    @Test
+    void endedRequestWithoutItsSenderBreaksContainment() {
+        assertDetected(
+                "containment",
+                "the tainted effect",
+                plantFilter(envelope -> envelope.message() instanceof StreamMessage.SenderResult result
+                        ? envelope.withMessage(new StreamMessage.SenderResult(
+                                result.requesterId(),
+                                result.layoutVersion(),
+                                result.requests().stream()
+                                        .map(ended -> new EndedRequest(ended.id(), Ids.NONE, false))
+                                        .toList()))
                         : envelope));
     }
 

@@ -15,6 +15,7 @@ final class PolicyParticipant {
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HoldChecks holdChecks;
+    private final SenderLookups senderLookups;
     private final ResubmissionParticipant resubmission;
     private final ActivityWatcher activity;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
@@ -24,6 +25,7 @@ final class PolicyParticipant {
         this.term = term;
         this.sessions = sessions;
         holdChecks = new HoldChecks(term, runs);
+        senderLookups = new SenderLookups(term);
         resubmission = new ResubmissionParticipant(term, sessions);
         activity = new ActivityWatcher(term);
     }
@@ -40,6 +42,7 @@ final class PolicyParticipant {
     void onRequest(int shardId, StreamMessage.PolicyRequest request) {
         switch (request) {
             case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
+            case StreamMessage.SenderLookup lookup -> senderLookups.onLookup(shardId, lookup);
             case StreamMessage.FetchCandidates fetch -> resubmission.onFetch(shardId, fetch);
             case StreamMessage.KeyWritesLookup lookup -> resubmission.onLookup(shardId, lookup);
         }

@@ -162,6 +162,14 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(79)
     record OwnersEnded(List<CallId> ids, long timestamp) implements CallMessage {}
 
+    /** Asks, during a containment, which of the requests the receiver neither runs nor can start again. */
+    @Tag(81)
+    record CheckRequests(int layoutVersion, long[] requestIds) implements Request {}
+
+    /** All records that the sender has written for {@code requests} are durable. */
+    @Tag(82)
+    record RequestsEnded(int layoutVersion, List<EndedRequest> requests) implements CallMessage {}
+
     /** The child request will not end soon. Its sender delivers others meanwhile, and this one again later. */
     @Tag(80)
     record ChildWaiting(long childId, WaitCause cause, String reason) implements CallMessage {}

@@ -86,6 +86,8 @@ public final class MessagePolicy {
                     CallMessage.Deferred _,
                     CallMessage.CheckOwners _,
                     CallMessage.OwnersEnded _ -> true;
+            // A response counts only as that of its sender.
+            case CallMessage.CheckRequests _, CallMessage.RequestsEnded _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);

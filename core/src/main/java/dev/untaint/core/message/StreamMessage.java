@@ -302,6 +302,14 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(25)
     record HoldVerdict(long checkId, long[] taintedRequestIds) implements PolicyReply {}
 
+    /** Asks the history, at least up to {@code position}, about the requests that {@code requesterId} has checked. */
+    @Tag(30)
+    record SenderLookup(int requesterId, int layoutVersion, long position, long[] requestIds)
+            implements PolicyRequest {}
+
+    @Tag(31)
+    record SenderResult(int requesterId, int layoutVersion, List<EndedRequest> requests) implements PolicyReply {}
+
     /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
     @Tag(26)
     record FetchCandidates(long fetchId, long policyVersion, int shardEpoch, long position, ServiceTraits traits)

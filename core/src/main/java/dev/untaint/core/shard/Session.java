@@ -201,6 +201,8 @@ final class Session extends SessionScope {
             case CallMessage.Deferred deferred -> calls.outgoingAttempts.onDeferred(senderNodeId, deferred);
             case CallMessage.CheckOwners check -> calls.cleaner.onCheckOwners(senderNodeId, check.calls());
             case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
+            case CallMessage.CheckRequests check -> calls.endReporter.onCheck(senderNodeId, check);
+            case CallMessage.RequestsEnded ended -> effects.holds.onRequestsEnded(senderNodeId, ended);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
             case CallMessage.Deliver delivery -> calls.inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);

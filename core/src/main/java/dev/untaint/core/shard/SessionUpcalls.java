@@ -9,6 +9,7 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.repair.RepairHost;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     @Override
     public Policy getPolicy() {
         return session.calls.policy.getPolicy();
+    }
+
+    @Override
+    public LongSet collectRunningRequestIds() {
+        return session.calls.endReporter.collectRunningRequestIds();
     }
 
     @Override

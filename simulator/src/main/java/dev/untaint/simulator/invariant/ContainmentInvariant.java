@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 
 /**
  * While a containment is reported to be in force, its principal starts no command and no child request, and no effect
- * is attempted that the principal has tainted, alone or together with the other contained principals.
+ * is attempted that the principal has tainted, alone or together with the other contained principals. That includes
+ * taint that a request or one of its ancestors gets after the emit or the send, until their root calls end.
  */
 final class ContainmentInvariant implements Invariant {
     /** A shard's time is ahead of the metadata nodes' by less than this. */
@@ -77,7 +78,7 @@ final class ContainmentInvariant implements Invariant {
                     && durable.timestamp() < endTimestamp
                     && hasPrincipal(periods, step.request())
                     && startsDuring(last, sendTimestamp, step.timeMillis())
-                    && taint.isCertain(requestId, sendTimestamp, durable.timestamp())) {
+                    && taint.isCertain(requestId, false, sendTimestamp, durable.timestamp())) {
                 report.accept("the child request " + step.request() + " started during " + periods);
             }
             for (Op op : step.ops()) {
@@ -87,7 +88,8 @@ final class ContainmentInvariant implements Invariant {
                         && attemptTimestamps.containsKey(emit.effectId())
                         && startsDuring(
                                 last, durable.timestamp(), Ids.getTimeMillis(emit.effectId()) + emit.delayMillis())
-                        && taint.isCertain(requestId, durable.timestamp(), attemptTimestamps.get(emit.effectId()))) {
+                        && taint.isCertain(
+                                requestId, true, durable.timestamp(), attemptTimestamps.get(emit.effectId()))) {
                     String kind = hasPrincipal(periods, step.request()) ? "own" : "tainted";
                     report.accept("the " + kind + " effect " + emit.effectId() + " of " + step.request()
                             + " was attempted during " + periods);
@@ -109,12 +111,19 @@ final class ContainmentInvariant implements Invariant {
     /** The joint closure of the principals of {@code periods}, in the records before {@code endTimestamp}. */
     private record Taint(
             RunRecord run, List<ContainedPeriod> periods, long endTimestamp, Map<Integer, TaintBounds> boundsByEpoch) {
-        /** Returns whether every trace between the two timestamps must have found the request. */
-        boolean isCertain(long requestId, long fromTimestamp, long toTimestamp) {
+        /**
+         * Returns whether every trace that may release work between the two timestamps must have found the request.
+         *
+         * @param hasStarted the trace follows the end of the request itself, and not only of its ancestors
+         */
+        boolean isCertain(long requestId, boolean hasStarted, long fromTimestamp, long toTimestamp) {
             return IntStream.rangeClosed(getEpoch(fromTimestamp), getEpoch(toTimestamp))
-                    .allMatch(epoch -> boundsByEpoch
-                            .computeIfAbsent(epoch, this::computeBounds)
-                            .isCertainMember(requestId, fromTimestamp));
+                    .allMatch(epoch -> {
+                        TaintBounds bounds = boundsByEpoch.computeIfAbsent(epoch, this::computeBounds);
+                        long awaitedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
+                        return bounds.isCertainMember(
+                                requestId, Math.max(fromTimestamp, bounds.findEndTimestamp(awaitedId)));
+                    });
         }
 
         private int getEpoch(long timestamp) {

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
@@ -36,6 +37,11 @@ final class TaintBounds {
     private final Set<Long> possibleIds = new HashSet<>();
     /** For each certain member, a logical time at which the durable records sufficed to find it. */
     private final Map<Long, Long> joinTimestamps = new HashMap<>();
+    /** By request, the last step of its root call. */
+    private final Map<Long, DurableRecord> lastRootSteps = new HashMap<>();
+
+    private final Map<Long, DurableRecord> sendingSteps = new HashMap<>();
+
     /** Records that precede the first certain member may expire. */
     private long retainedTimestamp = DurableState.NEVER;
 
@@ -51,6 +57,9 @@ final class TaintBounds {
                 .forEach(request -> possibleIds.add(request.id()));
         foldToFixedPoint(steps);
         for (DurableRecord durable : steps) {
+            if (((StreamRecord.Step) durable.record()).callPath().isEmpty()) {
+                lastRootSteps.put(getRequest(durable).id(), durable);
+            }
             if (isMarked.test(getRequest(durable))) {
                 joinTimestamps.putIfAbsent(getRequest(durable).id(), durable.timestamp());
                 retainedTimestamp = Math.min(retainedTimestamp, durable.timestamp());
@@ -61,6 +70,28 @@ final class TaintBounds {
 
     boolean isCertainMember(long requestId, long timestamp) {
         return joinTimestamps.getOrDefault(requestId, DurableState.NEVER) <= timestamp;
+    }
+
+    boolean isPossibleMember(long requestId) {
+        return possibleIds.contains(requestId);
+    }
+
+    /** Returns when the last step of the root calls of the request and its retained ancestors became durable, or 0. */
+    long findEndTimestamp(long requestId) {
+        long timestamp = 0;
+        for (long id = requestId; id != Ids.NONE; id = findRetainedSenderId(id)) {
+            if (lastRootSteps.get(id) instanceof DurableRecord last) {
+                timestamp = Math.max(timestamp, last.timestamp());
+            }
+        }
+        return timestamp;
+    }
+
+    /** Returns {@link Ids#NONE} for a client's request, and if the sending step may have expired. */
+    long findRetainedSenderId(long requestId) {
+        return sendingSteps.get(requestId) instanceof DurableRecord step && step.timestamp() >= retainedTimestamp
+                ? getRequest(step).id()
+                : Ids.NONE;
     }
 
     private static RequestInfo getRequest(DurableRecord durable) {
@@ -94,6 +125,7 @@ final class TaintBounds {
             }
             case Op.Write write -> writeField(durable, getField.apply(write), write);
             case Op.Send send -> {
+                sendingSteps.put(send.childId(), durable);
                 if (possibleIds.contains(getRequest(durable).id())) {
                     possibleIds.add(send.childId());
                 }

@@ -12,6 +12,7 @@ import java.util.List;
 final class ContainmentWorkload {
     private static final long MAX_FREE_BYTES = 8_000;
     private static final long MAX_DELAY_MILLIS = 4_000;
+    private static final long LATE_READ_MILLIS = 1_200;
 
     private final Cluster cluster;
     private final EventQueue events;
@@ -85,15 +86,26 @@ final class ContainmentWorkload {
     private void scheduleTaintedEffect() {
         events.schedule(events.drawMicros(200, 1_500), () -> {
             if (!isLifted) {
-                Program read = Program.createQuery(forgedKey, new Instruction.Get(principal));
-                submitCommand(
-                        "user",
-                        events.drawElement(keys),
-                        new Instruction.Call(List.of(read), false),
-                        new Instruction.Emit(EffectType.PAYOUT, 0));
+                submitTaintedCommands();
                 scheduleTaintedEffect();
             }
         });
+    }
+
+    /** One command reads the forged field and then emits. Another may read it long after its emit, or its child's. */
+    private void submitTaintedCommands() {
+        var read = new Instruction.Call(List.of(Program.createQuery(forgedKey, new Instruction.Get(principal))), false);
+        Instruction output = new Instruction.Emit(EffectType.PAYOUT, 0);
+        submitCommand("user", events.drawElement(keys), read, output);
+        if (events.drawBoolean(0.5)) {
+            for (int depth = events.getRandom().nextInt(3); depth > 0; depth--) {
+                Program program = Program.createCommand(events.drawElement(keys), output);
+                output = events.drawBoolean(0.7)
+                        ? new Instruction.Send(program, 0)
+                        : new Instruction.Call(List.of(program), false);
+            }
+            submitCommand("user", events.drawElement(keys), output, new Instruction.Sleep(LATE_READ_MILLIS), read);
+        }
     }
 
     private void submitCommand(String caller, ServiceKey key, Instruction... instructions) {

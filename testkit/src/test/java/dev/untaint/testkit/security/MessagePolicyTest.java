@@ -49,6 +49,8 @@ class MessagePolicyTest {
                         CallMessage.CheckOwners.class,
                         CallMessage.Deferred.class,
                         CallMessage.OwnersEnded.class,
+                        CallMessage.CheckRequests.class,
+                        CallMessage.RequestsEnded.class,
                         CallMessage.Confirm.class,
                         CallMessage.CallerConfirm.class,
                         CallMessage.Probe.class,

@@ -24,6 +24,7 @@ public final class CallComponents {
     public final HoldStatistics holds;
     public final KeyHandover handover;
     public final PolicyFollower policy;
+    public final RequestEndReporter endReporter;
 
     final SessionScope session;
     final ShardContext context;
@@ -75,6 +76,7 @@ public final class CallComponents {
         holds = new HoldStatistics(context);
         handover = new KeyHandover(this);
         policy = new PolicyFollower(this);
+        endReporter = new RequestEndReporter(this);
     }
 
     public void restore(RecoveredState state) {

@@ -80,6 +80,7 @@ public final class PolicyFollower {
     public void onMessage(StreamMessage.PolicyReply message) {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
+            case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
             case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
             case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
         }

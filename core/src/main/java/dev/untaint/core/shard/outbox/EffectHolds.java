@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.outbox;
 
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
@@ -8,9 +9,11 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.StoredEffect;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -18,8 +21,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a principal is contained, holds each due effect until the group has traced its request, and longer if the
- * request is tainted. The same checks clear that principal's child requests, which wait in their senders' outboxes.
+ * While a principal is contained, holds each due effect until its request and that request's ancestors have ended, and
+ * the group has then traced it, and longer if the request is tainted. The same checks clear that principal's child
+ * requests, which wait in their senders' outboxes.
  *
  * <p>Nothing here is durable: after a crash, a change of the policy or a repair, everything is checked again. The
  * effects stay in {@link Effects}, which passes on a bounded number at a time.
@@ -27,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class EffectHolds {
     private static final int MAX_BATCH_EFFECTS = 16_384;
     private static final long RESEND_MILLIS = 250;
-    /** Effects count as held once their check has had no answer for this long. */
+    /** Effects count as held once they have waited this long for the end of a request, or for a verdict. */
     private static final long OVERDUE_MILLIS = 1_000;
     /** Bounds each set of child ids. A child that does not fit is checked at a later delivery. */
     private static final int MAX_CHILD_IDS = 16_384;
@@ -36,17 +40,21 @@ public final class EffectHolds {
      * One effect.
      *
      * @param own a contained principal sent the request
+     * @param wasHeld the effect may have counted as held before this check
      * @param release gets the version of the policy that has cleared the effect, or 0
      */
-    private record Item(long requestId, boolean own, LongConsumer release) {}
+    private record Item(long requestId, boolean own, boolean wasHeld, long startMillis, LongConsumer release) {}
 
     private final SessionScope session;
     private final ShardContext context;
     private final OutboxHost host;
     private final Effects effects;
+    private final RequestEndTracker ends;
+    private final Long2ObjectLinkedOpenHashMap<Item> awaitingEnd = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Item> unchecked = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Item> checking = new Long2ObjectLinkedOpenHashMap<>();
 
+    private final Long2LongLinkedOpenHashMap awaitedSenderIdsByChild = new Long2LongLinkedOpenHashMap();
     private final LongLinkedOpenHashSet uncheckedChildIds = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet checkingChildIds = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet clearedChildIds = new LongLinkedOpenHashSet();
@@ -66,11 +74,22 @@ public final class EffectHolds {
         this.effects = effects;
         this.session = session;
         this.context = context;
+        ends = new RequestEndTracker(session, context);
     }
 
     public long getHeldCount() {
-        long unansweredCount = effects.getUncheckedCount() + unchecked.size() + checking.size();
-        return effects.getHeldCount() + (rechecking || isOverdue() ? unansweredCount : 0);
+        boolean countsAll = rechecking || isOverdue();
+        long count = effects.getHeldCount() + (countsAll ? effects.getUncheckedCount() : 0);
+        for (Long2ObjectLinkedOpenHashMap<Item> items : listStages()) {
+            for (Item item : items.values()) {
+                count += countsAll || item.wasHeld ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    private List<Long2ObjectLinkedOpenHashMap<Item>> listStages() {
+        return List.of(checking, unchecked, awaitingEnd);
     }
 
     /** Returns false while {@link #getHeldCount} lacks effects that are still being read from the store. */
@@ -88,10 +107,12 @@ public final class EffectHolds {
         return !policy.containments().isEmpty() && clearedVersion != policy.version();
     }
 
-    void add(StoredEffect effect, LongConsumer release) {
+    void add(StoredEffect effect, boolean wasHeld, LongConsumer release) {
         Containment containment = host.getPolicy().findContainment(effect.principal());
         boolean own = containment != null && Ids.getTimeMillis(effect.requestId()) >= containment.fromMillis();
-        unchecked.put(effect.emit().effectId(), new Item(effect.requestId(), own, release));
+        awaitingEnd.put(
+                effect.emit().effectId(),
+                new Item(effect.requestId(), own, wasHeld || rechecking, context.getMonotonicMillis(), release));
     }
 
     /** Returns whether {@code child} must not start. If so, it is checked, so that a later delivery may succeed. */
@@ -100,14 +121,18 @@ public final class EffectHolds {
         if (containment == null || !containment.covers(child) || clearedChildIds.contains(child.id())) {
             return false;
         }
-        if (uncheckedChildIds.size() < MAX_CHILD_IDS && !checkingChildIds.contains(child.id())) {
-            uncheckedChildIds.add(child.id());
+        if (!checkingChildIds.contains(child.id())) {
+            awaitedSenderIdsByChild.put(child.id(), child.parentId());
+        }
+        if (awaitedSenderIdsByChild.size() > MAX_CHILD_IDS) {
+            awaitedSenderIdsByChild.removeFirstLong();
         }
         return true;
     }
 
     /** Forgets an effect that a repair has resolved. */
     void remove(long effectId) {
+        awaitingEnd.remove(effectId);
         unchecked.remove(effectId);
         checking.remove(effectId);
     }
@@ -116,15 +141,25 @@ public final class EffectHolds {
     public void releaseAll() {
         check = null;
         rechecking = true;
+        ends.cancelQueries();
+        awaitedSenderIdsByChild.clear();
         List.of(uncheckedChildIds, checkingChildIds, clearedChildIds).forEach(LongLinkedOpenHashSet::clear);
-        for (Long2ObjectLinkedOpenHashMap<Item> items : List.of(checking, unchecked)) {
+        for (Long2ObjectLinkedOpenHashMap<Item> items : listStages()) {
             items.values().forEach(item -> item.release.accept(0));
             items.clear();
         }
         effects.discardHolds();
     }
 
+    public void onRequestsEnded(int shardId, CallMessage.RequestsEnded response) {
+        ends.onResponse(shardId, response);
+    }
+
     public void onTick(long nowMillis) {
+        if (!host.getPolicy().containments().isEmpty()) {
+            collectEndedRequests(nowMillis);
+            ends.onTick(nowMillis);
+        }
         if (check == null && unchecked.isEmpty() && uncheckedChildIds.isEmpty()) {
             rechecking = rechecking && hasFurtherEffects();
         } else if (check == null) {
@@ -136,6 +171,26 @@ public final class EffectHolds {
         if (check != null && nowMillis >= resendMillis) {
             resendMillis = nowMillis + RESEND_MILLIS;
             context.group.send(check);
+        }
+    }
+
+    /** A request that still runs may yet read a forged value, which would taint its earlier effects and children. */
+    private void collectEndedRequests(long nowMillis) {
+        LongSet runningIds = awaitingEnd.isEmpty() ? LongSet.of() : host.collectRunningRequestIds();
+        for (long effectId : awaitingEnd.keySet().toLongArray()) {
+            Item item = awaitingEnd.get(effectId);
+            if (!runningIds.contains(item.requestId) && ends.checkEnded(item.requestId)) {
+                unchecked.put(effectId, awaitingEnd.remove(effectId));
+            } else if (nowMillis - item.startMillis > OVERDUE_MILLIS) {
+                awaitingEnd.remove(effectId);
+                effects.deferCheck(effectId);
+            }
+        }
+        for (long childId : awaitedSenderIdsByChild.keySet().toLongArray()) {
+            if (uncheckedChildIds.size() < MAX_CHILD_IDS && ends.checkEnded(awaitedSenderIdsByChild.get(childId))) {
+                awaitedSenderIdsByChild.remove(childId);
+                uncheckedChildIds.add(childId);
+            }
         }
     }
 

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * waiting -> attempting -> executed, or waiting
  * waiting -> unchecked -> in {@link EffectHolds} -> waiting, or held -> waiting      during a containment
+ * in {@link EffectHolds} -> deferred -> in {@link EffectHolds}                       while its request runs
  * waiting -> draining -> waiting                                                    during a split
  * </pre>
  */
@@ -39,6 +40,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private static final long FIRST_BACKOFF_MILLIS = 100;
     private static final long MAX_BACKOFF_MILLIS = 10_000;
     private static final long MAX_CHECKING_BYTES = 16 << 20;
+    private static final long DEFERRAL_MILLIS = 500;
 
     /** What a repair finds of an effect. */
     public enum State {
@@ -68,6 +70,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private DueQueue<PendingEffect> waiting;
     private DueQueue<PendingEffect> unchecked;
     private DueQueue<PendingEffect> held;
+    private DueQueue<PendingEffect> deferred;
     private DueQueue<PendingEffect> draining;
     private long pendingCount;
     private long excessCount;
@@ -83,6 +86,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         waiting = queues.createQueue();
         unchecked = queues.createQueue();
         held = queues.createQueue();
+        deferred = queues.createQueue();
         draining = queues.createQueue();
     }
 
@@ -95,7 +99,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     }
 
     long getHeldCount() {
-        return held.size();
+        return held.size() + deferred.size();
     }
 
     /** Returns the number of due effects that {@link EffectHolds} has yet to get. */
@@ -176,9 +180,18 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         held.add(entry);
     }
 
+    /** Holds an effect for a while, so that a request that runs for long delays no effect of another. */
+    void deferCheck(long effectId) {
+        PendingEffect entry = entries.get(effectId);
+        endCheck(entry);
+        entry.dueMillis = context.getDueClockMillis();
+        deferred.add(entry);
+    }
+
     /** Makes the held effects due again. They are checked anew if a containment is in force. */
     void discardHolds() {
         held = queues.retireQueue(held);
+        deferred = queues.retireQueue(deferred);
         unchecked = queues.retireQueue(unchecked);
         requeueRetiredEntries();
     }
@@ -231,7 +244,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     }
 
     public void startAttempts() {
-        if ((waiting.isEmpty() && unchecked.isEmpty())
+        if ((waiting.isEmpty() && unchecked.isEmpty() && deferred.isEmpty())
                 || !session.isDispatching(context.getMonotonicMillis())
                 || host.isHoldingCommands()) {
             return;
@@ -244,12 +257,17 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             }
             dispatchEntry(entry);
         }
+        startChecks(unchecked, Long.MAX_VALUE, false);
+        startChecks(deferred, dueClockMillis - DEFERRAL_MILLIS, true);
+    }
+
+    private void startChecks(DueQueue<PendingEffect> queue, long dueMillis, boolean wasHeld) {
         while (checkingBytes < MAX_CHECKING_BYTES) {
-            PendingEffect entry = unchecked.poll(Long.MAX_VALUE);
+            PendingEffect entry = queue.poll(dueMillis);
             if (entry == null) {
                 break;
             }
-            startCheck(entry);
+            startCheck(entry, wasHeld);
         }
     }
 
@@ -337,10 +355,10 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
     }
 
-    private void startCheck(PendingEffect entry) {
+    private void startCheck(PendingEffect entry, boolean wasHeld) {
         entry.checking = true;
         checkingBytes += entry.heapBytes;
-        holds.add(entry.stored, version -> {
+        holds.add(entry.stored, wasHeld, version -> {
             endCheck(entry);
             entry.clearedPolicyVersion = version;
             enqueueIfOwned(entry);

@@ -4,6 +4,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Policy;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** What the outboxes need to know of the shard's calls and repairs. */
 public interface OutboxHost {
@@ -22,6 +23,9 @@ public interface OutboxHost {
     boolean isMemberEffect(long effectId);
 
     Policy getPolicy();
+
+    /** Returns the requests that have a call on this shard. */
+    LongSet collectRunningRequestIds();
 
     /** Returns whether a split holds the effects of {@code key}. */
     boolean isKeyDraining(String key);

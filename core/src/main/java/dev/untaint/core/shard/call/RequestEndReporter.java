@@ -1,0 +1,71 @@
+package dev.untaint.core.shard.call;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.EndedRequest;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.CallId;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+
+/**
+ * Tells a shard that holds effects which requests take no further step here. The response goes through this shard's
+ * group, which adds their senders. It keeps no state, since the query is repeated. Owner thread only.
+ */
+public final class RequestEndReporter {
+    private final CallComponents parts;
+    private final SessionScope session;
+    private final ShardContext context;
+
+    RequestEndReporter(CallComponents parts) {
+        this.parts = parts;
+        session = parts.session;
+        context = parts.context;
+    }
+
+    /** Returns the requests that have a call on this shard. */
+    public LongSet collectRunningRequestIds() {
+        return LongOpenHashSet.toSet(parts.runner.getCalls().stream().mapToLong(call -> call.request.id()));
+    }
+
+    public void onCheck(int requesterId, CallMessage.CheckRequests check) {
+        if (!session.isServing(context.getMonotonicMillis())
+                || parts.policy.getPolicy().containments().isEmpty()
+                || check.layoutVersion() != context.topology.getVersion()
+                || check.requestIds().length > EndedRequest.MAX_BATCH_SIZE) {
+            return;
+        }
+        LongSet runningIds = collectRunningRequestIds();
+        long[] endedIds;
+        try {
+            endedIds = Arrays.stream(check.requestIds())
+                    .filter(id -> !runningIds.contains(id) && !mayResume(id))
+                    .toArray();
+        } catch (RuntimeException error) {
+            session.onStoreError(error);
+            return;
+        }
+        if (endedIds.length > 0) {
+            // An aborted call does not wait for its records.
+            long position = session.stream.getLastPosition();
+            var lookup = new StreamMessage.SenderLookup(requesterId, check.layoutVersion(), position, endedIds);
+            session.stream.awaitDurable(position, () -> context.group.send(lookup));
+        }
+    }
+
+    void onResult(StreamMessage.SenderResult result) {
+        session.send(result.requesterId(), new CallMessage.RequestsEnded(result.layoutVersion(), result.requests()));
+    }
+
+    /** A child request is delivered until it has ended, and a client may repeat an idempotency key. */
+    private boolean mayResume(long requestId) {
+        return (Ids.getShardId(requestId) == context.info.id() && parts.outbox.isPending(requestId))
+                || (parts.journal.findCall(new CallId(requestId, "")) instanceof CallJournal.Entry entry
+                        && entry.call().request().parentId() == Ids.NONE
+                        && entry.call().output() == null
+                        && context.ownsKey(entry.call().key()));
+    }
+}
