@@ -1,0 +1,27 @@
+# Replacing a log replica
+
+## The problem
+
+A lost log machine left its group with two replicas until a person edited the cluster file on every host. Meanwhile any restart stopped the group.
+
+## Options
+
+Only the chosen ones were built.
+
+| question | option | verdict |
+|---|---|---|
+| How does it join? | A Raft configuration change | The vote floor, the lineage and the node ids all assume replicas 0 to 2. |
+| | **It takes the old id, as a wiped replica** | Chosen. It gets its floor only from peers that refuse the old node. |
+| How is the old node refused? | Peers must agree on the whole membership | The two survivors learn it seconds apart, and would refuse each other. |
+| | **They agree on the connection's two ends, and on all three for a status** | Chosen. |
+| Who decides? | The two survivors | Two pairs could replace two replicas in turn, without knowing of each other. |
+| | **The metadata group** | Chosen. Nodes also pass the records on, since its own replicas need them before they start. |
+| With a survivor that has restarted? | Replace all the same | That survivor may have an old disk, and the node with the last copy would be refused for good. |
+| | **Wait for a person** | Chosen. |
+| May it vote while it copies? | Yes, above its floor | Safe, and it would survive a second failure. |
+| | **No** | Required. The group commits nothing with one complete replica anyway. An accepted loss lifts the rule. |
+
+## Results
+
+Two replacements in a row copied 1.5 GB each, split 58:42 and 44:56 between the peers, in 12.1 and 2.6 s. All nodes shared one disk at a load average of 125, where
+`dd` with fsync wrote 308 MB/s right afterwards, and 215 to 1,300 MB/s at other times. The slowest command during four replacements took 0.18 s.
