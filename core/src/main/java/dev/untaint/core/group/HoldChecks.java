@@ -3,7 +3,6 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Policy;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -27,15 +26,9 @@ final class HoldChecks {
     /** {@code requiredRounds} is by run id. */
     private record Check(StreamMessage.HoldCheck message, Map<Stamp, Long> requiredRounds) {}
 
-    private static final class Members {
-        final LongOpenHashSet ids = new LongOpenHashSet();
-        int batchCount;
-    }
-
     private final GroupTerm term;
     private final Collection<TraceRun> runs;
     private final Map<Integer, Check> checks = new TreeMap<>();
-    private final Map<Stamp, Members> membersByRun = new TreeMap<>();
 
     HoldChecks(GroupTerm term, Collection<TraceRun> runs) {
         this.term = term;
@@ -53,10 +46,6 @@ final class HoldChecks {
         Policy policy = term.state.getPolicy();
         ContainmentTraces traces = ContainmentTraces.select(policy, runs);
         List<TraceRun> tracing = traces.runs();
-        membersByRun
-                .keySet()
-                .retainAll(tracing.stream().map(run -> run.getDirective().id()).toList());
-        tracing.forEach(this::collectMembers);
         checks.values().removeIf(check -> check.message.policyVersion() != policy.version());
         if (traces.hasAllRuns()) {
             checks.entrySet().removeIf(entry -> answerIfTraced(entry.getKey(), entry.getValue(), tracing));
@@ -67,23 +56,18 @@ final class HoldChecks {
         return ContainmentTraces.select(term.state.getPolicy(), runs).getOldestMemberMillis();
     }
 
-    private void collectMembers(TraceRun run) {
-        Members members = membersByRun.computeIfAbsent(run.getDirective().id(), _ -> new Members());
-        while (members.batchCount < run.getMembers().size()) {
-            Arrays.stream(run.getMembers().get(members.batchCount++).ids()).forEach(members.ids::add);
-        }
-    }
-
     private boolean answerIfTraced(int shardId, Check check, List<TraceRun> tracing) {
         boolean traced = true;
         for (TraceRun run : tracing) {
             long round = run.getDirective().round();
+            traced &= run.getDriver().canLookUpMembers();
             traced &= round
                     >= check.requiredRounds.computeIfAbsent(run.getDirective().id(), _ -> round + ROUNDS_TO_WAIT);
         }
         if (traced) {
             LongStream memberIds = Arrays.stream(check.message.requestIds())
-                    .filter(id -> membersByRun.values().stream().anyMatch(members -> members.ids.contains(id)));
+                    .filter(id ->
+                            tracing.stream().anyMatch(run -> run.getDriver().isMember(id)));
             LongStream expiredIds = Arrays.stream(check.message.ownRequestIds())
                     .filter(id -> tracing.stream()
                             .anyMatch(run ->

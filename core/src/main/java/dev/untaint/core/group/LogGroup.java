@@ -40,6 +40,7 @@ public final class LogGroup implements ReplicatedStateMachine {
     private final ReplicatedLog log;
     private final GroupState state;
     private final ClosureSpiller closureSpiller;
+    private final TracerWarmUp warmUp;
     private final long createdMillis;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
@@ -84,10 +85,12 @@ public final class LogGroup implements ReplicatedStateMachine {
         this.createdMillis = node.getMonotonicMillis();
         this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
         this.closureSpiller = new ClosureSpiller(node, state);
+        this.warmUp = new TracerWarmUp(node, state);
     }
 
     @Override
     public void apply(List<byte[]> commands) {
+        warmUp.onApplied(leader);
         for (byte[] encoded : commands) {
             GroupCommand command = GroupCommand.CODEC.decode(encoded);
             state.apply(command);

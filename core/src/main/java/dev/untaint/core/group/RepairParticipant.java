@@ -24,7 +24,6 @@ final class RepairParticipant {
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
-    private final TracerWarmUp warmUp;
     private final RecentMembersCache recentMembers;
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
     private GroupDirective directive = new GroupDirective(
@@ -53,7 +52,6 @@ final class RepairParticipant {
         this.term = term;
         this.sessions = sessions;
         this.expiry = new HistoryExpiry(term);
-        this.warmUp = new TracerWarmUp(term);
         this.recentMembers = new RecentMembersCache(term);
     }
 
@@ -158,7 +156,6 @@ final class RepairParticipant {
         selectFeedDriver(fixed, staging);
         term.releaseTracers(
                 driver -> driver != feedDriver && runs.values().stream().noneMatch(run -> run.getDriver() == driver));
-        warmUp.reconcile(isIdle());
         int feedEpoch = feedDriver == null ? 0 : feedDriver.getEpoch();
         for (ShardSession session : sessions) {
             session.updateFeed(

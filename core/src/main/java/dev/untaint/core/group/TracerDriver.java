@@ -143,6 +143,16 @@ final class TracerDriver {
         feedsPaused = paused;
     }
 
+    /** It is true between calls, and so at least once in each round. */
+    boolean canLookUpMembers() {
+        return !running && tracer != null;
+    }
+
+    /** Requires {@link #canLookUpMembers}. */
+    boolean isMember(long requestId) {
+        return Objects.requireNonNull(tracer).isMember(requestId);
+    }
+
     boolean isRunning() {
         return running;
     }

@@ -1,60 +1,77 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.history.History;
 import dev.untaint.core.trace.WarmUpTrace;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one {@link WarmUpTrace} in a leader's term, on one background thread, once the history is large enough. A repair
- * ends it. It runs on the owner thread: see journal/tracer-warm-up.md.
+ * Runs one {@link WarmUpTrace} in a replica's life, on one background thread, once the history is large enough. A
+ * repair ends it. It runs on the owner thread: see journal/tracer-warm-up.md.
  */
 final class TracerWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(TracerWarmUp.class);
+    /** After a start, shards reconnect and the coordinator resumes its runs. Both come first. */
+    private static final long LEADER_DELAY_MILLIS = 10_000;
 
-    /** After a failover, shards reconnect and the coordinator restarts its runs. Both come first. */
-    private static final long MIN_TERM_MILLIS = 10_000;
+    /** A follower needs the tracer only after a failover, and may share its machine with a leader. */
+    private static final long FOLLOWER_DELAY_MILLIS = 40_000;
 
     private static final int BUDGET_DIVISOR = 8;
 
-    private final GroupTerm term;
+    private final LogNodeContext node;
+    private final GroupState state;
     private final long startMillis;
     private boolean started;
+    private boolean ended;
     private boolean idle;
 
-    TracerWarmUp(GroupTerm term) {
-        this.term = term;
-        startMillis = term.node.getMonotonicMillis();
+    TracerWarmUp(LogNodeContext node, GroupState state) {
+        this.node = node;
+        this.state = state;
+        startMillis = node.getMonotonicMillis();
     }
 
-    /** {@code isIdle} says that the group has no run and no unfinished repair. */
-    void reconcile(boolean isIdle) {
-        idle = isIdle;
-        if (started || !idle || term.node.getMonotonicMillis() - startMillis < MIN_TERM_MILLIS) {
+    /** Takes each applied entry, of which the shards' heartbeats cause several per second. */
+    void onApplied(@Nullable GroupLeader leader) {
+        History history = state.getHistory();
+        if (ended || history.getEndOffset() - history.getStartOffset() < WarmUpTrace.HISTORY_BYTES) {
             return;
         }
-        History history = term.state.getHistory();
-        if (history.getEndOffset() - history.getStartOffset() >= WarmUpTrace.HISTORY_BYTES) {
+        idle = leader != null
+                ? leader.isIdle()
+                : state.getSavedRunId().equals(Stamp.ZERO) && state.findUnfinished() == null;
+        long delayMillis = leader != null ? LEADER_DELAY_MILLIS : FOLLOWER_DELAY_MILLIS;
+        if (!started && idle && node.getMonotonicMillis() - startMillis >= delayMillis) {
             started = true;
             advance(new WarmUpTrace(
                     history,
-                    term.state.getLayout().getTopology(),
-                    term.state.getClosures(),
-                    term.node.tracerBudget().getMaxBytes() / BUDGET_DIVISOR));
+                    state.getLayout().getTopology(),
+                    state.getClosures(),
+                    node.tracerBudget().getMaxBytes() / BUDGET_DIVISOR));
         }
     }
 
     private void advance(WarmUpTrace trace) {
-        term.submitRead(
-                trace::advance,
-                hasWork -> {
-                    if (!hasWork) {
-                        LOG.info("Warmed up the tracer of log group {}", term.node.getGroup());
-                    } else if (idle) {
-                        advance(trace);
-                    }
-                },
-                // Unlike a run, it does not keep its records from expiring or moving to another group.
-                error -> LOG.info("Ended the warm-up of the tracer early", error));
+        node.environment()
+                .background()
+                .submit(
+                        trace::advance,
+                        hasWork -> {
+                            ended = !hasWork || !idle;
+                            if (!hasWork) {
+                                LOG.info("Warmed up the tracer of log group {}", node.getGroup());
+                            } else if (idle) {
+                                advance(trace);
+                            }
+                        },
+                        // Unlike a run, it does not keep its records from expiring or moving to another group.
+                        error -> {
+                            ended = true;
+                            LOG.info("Ended the warm-up of the tracer early", error);
+                        });
     }
 }

@@ -154,6 +154,11 @@ public final class Tracer {
                 + feeds.getAllocatedBytes();
     }
 
+    /** Only between calls of {@link #advance}. */
+    public boolean isMember(long requestId) {
+        return context.members.contains(requestId);
+    }
+
     /** Returns the size of the spill file of the tracer's collections. */
     public long getSpilledBytes() {
         return context.allocator.getSpilledBytes();

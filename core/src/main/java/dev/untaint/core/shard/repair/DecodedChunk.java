@@ -28,6 +28,9 @@ final class DecodedChunk {
     final byte[] bytes;
     final List<MemberEffect> effects = new ArrayList<>();
 
+    /** The compensations that need no evaluation. */
+    final List<Compensation> values = new ArrayList<>();
+
     private final List<FeedItem> items = new ArrayList<>();
     private final int[] offsets;
     private boolean needsEvaluation;
@@ -42,11 +45,12 @@ final class DecodedChunk {
             FeedItem item = EncodedCompensations.ITEM_CODEC.read(reader);
             if (item instanceof MemberEffect effect) {
                 effects.add(effect);
+            } else if (item instanceof Compensation compensation && !CleanValues.needsEvaluation(compensation)) {
+                items.add(item);
+                values.add(compensation);
             } else {
                 items.add(item);
-                needsEvaluation |= item instanceof Compensation compensation
-                        ? CleanValues.needsEvaluation(compensation)
-                        : item instanceof FeedItem.Extension;
+                needsEvaluation |= !(item instanceof FeedItem.Withdrawal);
             }
         }
     }
@@ -54,6 +58,14 @@ final class DecodedChunk {
     /** Returns whether {@link #evaluate} runs the service's code, which can take any time. */
     boolean needsEvaluation() {
         return needsEvaluation;
+    }
+
+    /** If the chunk has only {@link #values} and effects, adds the former to {@code target} and returns true. */
+    boolean tryPutValues(StagedCompensations target) {
+        for (int index = 0; values.size() == items.size() && index < values.size(); index++) {
+            target.putEncoded(values.get(index), bytes, offsets[index]);
+        }
+        return values.size() == items.size();
     }
 
     /** Returns one change for each item but the effects, given the feed's {@code earlierStates}. */

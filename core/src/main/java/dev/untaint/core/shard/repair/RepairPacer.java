@@ -10,7 +10,8 @@ import dev.untaint.core.shard.stream.StreamWriter;
  * the network, and it pauses while the log or the store lags. Owner thread only.
  *
  * <p>A slice lasts three times as long as the pause before it did, or as long once clients lose throughput. During the
- * ramp-up the repair gets a quarter of the loop, because the calls that the fence held are due then, and compiler threads take the spare cores.
+ * ramp-up it lasts a third of that, because the calls that the fence held are due then, and compiler threads take the
+ * spare cores.
  * A further pause after each slice slows all this to the coordinator's {@link WorkShare}.
  */
 final class RepairPacer {
@@ -141,9 +142,7 @@ final class RepairPacer {
         pausedMillis[pauseCause.ordinal()] += context.getMonotonicMillis() - pauseStartMillis;
         int factor = repair.getWorkShare().isReduced() ? 1 : FULL_SPEED_SLICE_FACTOR;
         sliceMillis = Math.clamp(
-                rampingUp ? pauseMillis / RAMP_UP_PAUSES_PER_SLICE : pauseMillis * factor,
-                MIN_SLICE_MILLIS,
-                MAX_SLICE_MILLIS);
+                pauseMillis * factor / (rampingUp ? RAMP_UP_PAUSES_PER_SLICE : 1), MIN_SLICE_MILLIS, MAX_SLICE_MILLIS);
         remainingMillis = sliceMillis;
         remainingUnits = rampingUp ? RAMP_UP_SLICE_UNITS : MAX_SLICE_UNITS;
         resumeWork();

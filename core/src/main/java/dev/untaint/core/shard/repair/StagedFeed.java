@@ -136,7 +136,12 @@ final class StagedFeed {
                 && !queuedChunks.isEmpty()
                 && failures.getAllocatedBytes() - FAILURE_MARGIN_BYTES < context.options.feedMemoryBytes()) {
             DecodedChunk chunk = new DecodedChunk(queuedChunks.getFirst());
-            if (chunk.needsEvaluation()) {
+            prefetch.addFields(chunk.values);
+            if (compensations.getSpilled() == null
+                    && failures.findFirst() == null
+                    && chunk.tryPutValues(compensations)) {
+                stageChunk(chunk, List.of());
+            } else if (chunk.needsEvaluation()) {
                 inBackground = true;
                 session.submit(
                         () -> chunk.evaluate(context.code, this::findState),
@@ -169,7 +174,6 @@ final class StagedFeed {
         for (MemberEffect effect : chunk.effects) {
             effects.add(effect, repair.effects::isKnownAsExecuted);
         }
-        prefetch.addFields(changes);
         SpilledCompensations spilled = compensations.getSpilled();
         for (DecodedChunk.Change change : changes) {
             failures.put(change.id().key(), change.id().field(), change.state().failure());

@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
 import java.util.ArrayDeque;
@@ -7,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reads the staged fields from the store while the repair is still being traced, and discards the values. The sweep then
- * finds them in the store's caches, and its read path compiled. One read runs at a time. Owner thread only.
+ * Reads the staged fields from the store while the repair is still being traced, and discards the values. The sweep
+ * then finds them in the page cache, and its read path compiled. One read runs at a time. Owner thread only.
  */
 final class StorePrefetch {
     /** The fields of a larger feed are so dense that the sweep's own reads, in the store's order, cost much less. */
@@ -20,7 +21,7 @@ final class StorePrefetch {
     private static final int FIELDS_PER_READ = 256;
 
     private final RepairFollower repair;
-    private final ArrayDeque<DecodedChunk.FieldId> queue = new ArrayDeque<>();
+    private final ArrayDeque<Compensation> queue = new ArrayDeque<>();
     private int fieldCount;
     private boolean reading;
 
@@ -28,16 +29,14 @@ final class StorePrefetch {
         this.repair = repair;
     }
 
-    void addFields(List<DecodedChunk.Change> changes) {
-        if (changes.isEmpty()
-                || changes.getFirst().id().key().equals(changes.getLast().id().key())) {
+    void addFields(List<Compensation> values) {
+        if (values.isEmpty() || values.getFirst().key().equals(values.getLast().key())) {
             return; // The fields of one key are adjacent in the store.
         }
-        for (int index = 0; index < changes.size() && fieldCount < MAX_FIELD_COUNT; index++, fieldCount++) {
-            var compensation = changes.get(index).state().compensation();
-            if (compensation != null
-                    && compensation.getChangeBytes() + compensation.key().length() <= MAX_FIELD_BYTES) {
-                queue.add(changes.get(index).id());
+        for (int index = 0; index < values.size() && fieldCount < MAX_FIELD_COUNT; index++, fieldCount++) {
+            var compensation = values.get(index);
+            if (compensation.getChangeBytes() + compensation.key().length() <= MAX_FIELD_BYTES) {
+                queue.add(compensation);
             }
         }
         startRead();
@@ -55,15 +54,15 @@ final class StorePrefetch {
         if (reading || queue.isEmpty()) {
             return;
         }
-        List<DecodedChunk.FieldId> ids = new ArrayList<>();
-        while (!queue.isEmpty() && ids.size() < FIELDS_PER_READ) {
-            ids.add(queue.removeFirst());
+        List<Compensation> items = new ArrayList<>();
+        while (!queue.isEmpty() && items.size() < FIELDS_PER_READ) {
+            items.add(queue.removeFirst());
         }
         reading = true;
         Store store = repair.context.store;
         repair.session.submit(
-                () -> store.getAll(ids.stream()
-                                .map(id -> StoreLayout.createFieldKey(id.key(), id.field()))
+                () -> store.getAll(items.stream()
+                                .map(item -> StoreLayout.createFieldKey(item.key(), item.field()))
                                 .toList())
                         .size(),
                 _ -> {
