@@ -100,7 +100,8 @@ final class MemberLogs {
 
     private boolean areDelivered(List<BatchCount> dependencies) {
         for (BatchCount dependency : dependencies) {
-            if (getLog(dependency.source()).deliveredCount < dependency.count()) {
+            Log log = logs.get(dependency.source());
+            if (log == null || log.deliveredCount < dependency.count()) {
                 return false;
             }
         }

@@ -40,6 +40,17 @@ class MemberLogsTest {
         assertThat(deliveredIds).containsExactly(10L);
     }
 
+    @Test
+    void queuedBatchMayDependOnAnUnknownSource() {
+        var third = new MemberSource(3, Stamp.ZERO);
+        addBatch(FIRST, 0, 20, List.of(new BatchCount(SECOND, 1)));
+        addBatch(FIRST, 1, 40, List.of(new BatchCount(third, 1)));
+        addBatch(SECOND, 0, 10, List.of());
+        addBatch(third, 0, 30, List.of());
+
+        assertThat(deliveredIds).containsExactly(10L, 20L, 30L, 40L);
+    }
+
     private void addBatch(MemberSource source, int index, long id, @Nullable List<BatchCount> dependencies) {
         logs.addReceived(
                 source, index, new MemberLogs.Entry(new MemberBatch(new long[] {id}, new long[1]), dependencies));
