@@ -23,7 +23,7 @@ final class ThroughputController {
     private static final long LOG_INTERVAL_MILLIS = 3_000;
 
     /** The promised limit is 0.3. The rest covers the error of the baseline, and the excess at the repair's end. */
-    private static final double TARGET_LOSS = 0.21;
+    private static final double TARGET_LOSS = 0.19;
 
     /** That excess weighs more in a short repair, so the first seconds have a lower target. */
     private static final double INITIAL_TARGET_LOSS = 0.12;
@@ -33,7 +33,8 @@ final class ThroughputController {
     /** The change of the share's logarithm for each second of excess. */
     private static final double GAIN = 8;
 
-    private static final double MIN_SHARE = 0.02;
+    /** So low because the log nodes and the store spend about 15 times as long on a sweep as its event loop does. */
+    private static final double MIN_SHARE = 0.005;
 
     /** Below 0, so that a short collection does not slow the repair. */
     private static final double MIN_EXCESS_SECONDS = -0.05;
@@ -41,7 +42,7 @@ final class ThroughputController {
     private static final double MAX_EXCESS_SECONDS = 1.5;
 
     /** After this long at the lowest share, the repair's collections, compilations and compactions have ended. */
-    private static final double SETTLING_SECONDS = 2;
+    private static final double SETTLING_SECONDS = 3;
 
     /** The loss in this further time has another cause, so it is taken off the demand. */
     private static final double CALIBRATION_SECONDS = 2;

@@ -9,10 +9,9 @@ import dev.untaint.core.shard.stream.StreamWriter;
  * Puts live calls before the work of an activated repair. That work runs in slices, between which the event loop serves
  * the network, and it pauses while the log or the store lags. Owner thread only.
  *
- * <p>A slice lasts three times as long as the pause before it did, or as long once clients lose throughput. During the
- * ramp-up it lasts a third of that, because the calls that the fence held are due then, and compiler threads take the
- * spare cores.
- * A further pause after each slice slows all this to the coordinator's {@link WorkShare}.
+ * <p>A slice lasts three times as long as the pause before it did. During the ramp-up it lasts a third of that, because
+ * the calls that the fence held are due then, and compiler threads take the spare cores. Once clients lose throughput,
+ * slices are minimal, and a further pause after each slows the work to the coordinator's {@link WorkShare}.
  */
 final class RepairPacer {
     private static final long RAMP_UP_MILLIS = 300;
@@ -140,7 +139,7 @@ final class RepairPacer {
         boolean rampingUp = isRampingUp(context.getMonotonicMillis());
         paused = false;
         pausedMillis[pauseCause.ordinal()] += context.getMonotonicMillis() - pauseStartMillis;
-        int factor = repair.getWorkShare().isReduced() ? 1 : FULL_SPEED_SLICE_FACTOR;
+        int factor = repair.getWorkShare().isReduced() ? 0 : FULL_SPEED_SLICE_FACTOR;
         sliceMillis = Math.clamp(
                 pauseMillis * factor / (rampingUp ? RAMP_UP_PAUSES_PER_SLICE : 1), MIN_SLICE_MILLIS, MAX_SLICE_MILLIS);
         remainingMillis = sliceMillis;
