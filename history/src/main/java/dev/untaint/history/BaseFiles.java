@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Moves the files of a {@link BaseStore} into a checkpoint, which has no subdirectories, and back. There each name starts with the store's. */
+/**
+ * Moves the files of a {@link BaseStore} into a checkpoint, which has no subdirectories, and back. There each name
+ * starts with the store's.
+ */
 final class BaseFiles {
     private BaseFiles() {}
 

@@ -30,9 +30,10 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The stores of all streams as they were at one offset: the base states, or the snapshots. They are in a RocksDB that is created at the first fold. It has no write-ahead log, because
- * only checkpoints outlive the process. Thread-safe; the owner thread calls only methods that take no lock.
- * After a failed flush or compaction RocksDB stays read-only, so the failure listener gets each of its errors.
+ * The stores of all streams as they were at one offset: the base states, or the snapshots. They are in a RocksDB that
+ * is created at the first fold. It has no write-ahead log, because only checkpoints outlive the process. Thread-safe;
+ * the owner thread calls only methods that take no lock. After a failed flush or compaction RocksDB stays read-only, so
+ * the failure listener gets each of its errors.
  *
  * <pre>
  * | shard id (2) | key of {@link StoreLayout} |   the shard's entry

@@ -23,8 +23,8 @@ import java.util.function.Consumer;
  * may read without a lock; after {@link #close}, reads throw {@link IllegalStateException}.
  *
  * <p>A mapped page can change whenever the kernel loads it again, so every byte that is returned comes from a verified
- * copy of its block. If the {@link FileRepairer} cannot restore a block, the failure listener gets, and the read throws, a {@link CorruptHistoryException} or an
- * {@link UnreadableHistoryException}.
+ * copy of its block. If the {@link FileRepairer} cannot restore a block, the failure listener gets, and the read
+ * throws, a {@link CorruptHistoryException} or an {@link UnreadableHistoryException}.
  */
 final class MappedFile implements AutoCloseable {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);

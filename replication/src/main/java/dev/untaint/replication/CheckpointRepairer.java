@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs the newest checkpoint, whatever its files hold, and keeps the Raft log and the vote. So any number of replicas
- * may do it at once. It takes the first way that works:
+ * Repairs the newest checkpoint, whatever its files hold, and keeps the Raft log and the vote. So any number of
+ * replicas may do it at once. It takes the first way that works:
  *
  * <ol>
  *   <li>Pages are restored from the file's parity.

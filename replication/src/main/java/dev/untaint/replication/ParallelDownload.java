@@ -44,7 +44,7 @@ final class ParallelDownload {
         remainingFiles.sort(Comparator.comparingLong(StateFile::sizeBytes));
     }
 
-    /** Returns once all files are received. Unless {@code primary} fails, a call that throws has received at least one. */
+    /** Returns once all files are received. Unless {@code primary} fails, a call that throws has received one. */
     void run(CheckpointSource primary, int primaryReplica) throws IOException {
         long startNanos = System.nanoTime();
         StateFile firstFile = takeFile(primary, true);

@@ -4,8 +4,9 @@ import java.util.zip.CRC32C;
 
 /**
  * Where the parity file of an immutable file of {@code fileBytes} has its parts. The file is divided into stripes of
- * pages, and page {@code i} belongs to lane {@code i % 16} of its stripe. A page is the XOR of its lane's parity and its
- * lane's other pages, so up to 64 KiB of consecutive pages can be restored. A short page counts as padded with zeros.
+ * pages, and page {@code i} belongs to lane {@code i % 16} of its stripe. A page is the XOR of its lane's parity and
+ * its lane's other pages, so up to 64 KiB of consecutive pages can be restored. A short page counts as padded with
+ * zeros.
  *
  * <pre>
  * for each stripe: | CRC32C of each page (4) | XOR of the pages of each lane, cut to the stripe's length |

@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** Passes a file's bytes on to {@code target}, which it does not close, and writes their parity file. Not thread-safe. */
+/** Passes a file's bytes on to {@code target}, which stays open, and writes their parity file. Not thread-safe. */
 final class ParityOutputStream extends OutputStream {
     private final OutputStream target;
     private final DataOutputStream parityOutput;

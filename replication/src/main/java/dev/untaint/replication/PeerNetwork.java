@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>Raft messages, status queries and checkpoint transfers all use it, with {@link PeerTls} if the options have it.
  * Each inbound connection has a thread; past {@link #MAX_INBOUND_CONNECTIONS} new ones are closed.
  *
- * <p>Both ends of a connection must agree on which nodes they are, so a replaced node is refused. For a status they must
- * agree on all three. So a spare gets its vote floor only once its predecessor can reach neither peer.
+ * <p>Both ends of a connection must agree on which nodes they are, so a replaced node is refused. For a status they
+ * must agree on all three. So a spare gets its vote floor only once its predecessor can reach neither peer.
  */
 final class PeerNetwork implements Closeable {
     /** Reads the body of one request and writes the reply. An exception is sent as a refusal. */

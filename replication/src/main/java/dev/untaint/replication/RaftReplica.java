@@ -28,8 +28,8 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
     }
 
     /**
-     * Replaces the addresses, the {@link ReplicaOptions#spareNames} and the {@link PeerTls#replicaSubjects} of the other
-     * two replicas. From then on, a node that has been replaced is refused.
+     * Replaces the addresses, the {@link ReplicaOptions#spareNames} and the {@link PeerTls#replicaSubjects} of the
+     * other two replicas. From then on, a node that has been replaced is refused.
      */
     void updatePeers(List<InetSocketAddress> peers, List<String> spareNames, List<? extends Principal> subjects);
 
@@ -43,8 +43,8 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
     void restartStateMachine(Throwable cause);
 
     /**
-     * Restores the corrupt pages in a range of {@code file}, in place, and returns whether the range is intact now. That
-     * needs a file of the working directory that the newest checkpoint links under the same name.
+     * Restores the corrupt pages in a range of {@code file}, in place, and returns whether the range is intact now.
+     * That needs a file of the working directory that the newest checkpoint links under the same name.
      */
     boolean repairRange(Path file, long position, int byteCount);
 

@@ -35,8 +35,8 @@ final class SegmentRepairer {
     }
 
     /**
-     * Repairs the segments that the checkpoint at {@code checkpointIndex} does not cover, while Ratis is stopped. Throws
-     * if an entry stays corrupt and a peer that may have it does not respond.
+     * Repairs the segments that the checkpoint at {@code checkpointIndex} does not cover, while Ratis is stopped.
+     * Throws if an entry stays corrupt and a peer that may have it does not respond.
      */
     void repairSegments(long checkpointIndex) throws IOException {
         for (LogFiles.Segment segment : logFiles.listSegments()) {

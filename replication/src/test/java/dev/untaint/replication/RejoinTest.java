@@ -145,7 +145,7 @@ class RejoinTest {
         group.assertConverges();
     }
 
-    /** A killed replica leaves the preallocated end of its open segment, which two large entries can grow past 1 MiB. */
+    /** A killed replica leaves the preallocated end of its open segment, which large entries grow past 1 MiB. */
     @Test
     void largeEntryBeforeManyPreallocatedBytesIsRead() throws IOException {
         group.stopAll();

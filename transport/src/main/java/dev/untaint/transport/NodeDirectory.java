@@ -74,7 +74,7 @@ public final class NodeDirectory {
                 .toList();
     }
 
-    /** Until the replacements are known, all log nodes of the file may be gone, so every other connect tries a spare. */
+    /** Until the replacements are known, all log nodes of the file may be gone, so half the connects try a spare. */
     synchronized Entry selectConnectTarget(int nodeId) {
         List<SpareNodeConfig> spares = replacements == null ? listPossibleSpares(nodeId) : List.of();
         int connectCount = spares.isEmpty() ? 1 : connectCounts.merge(nodeId, 1, Integer::sum);

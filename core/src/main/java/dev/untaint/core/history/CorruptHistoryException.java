@@ -1,6 +1,6 @@
 package dev.untaint.core.history;
 
-/** A checksum of the history does not match. The replica must be rebuilt from its peers. */
+/** A checksum of the history does not match. The replica must repair its files. */
 public final class CorruptHistoryException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -46,8 +46,8 @@ public interface History {
     StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes);
 
     /**
-     * Like {@link #fetch}, but takes the shortest way to the stream's end: an empty store, or one that is far behind, gets
-     * a recent snapshot instead of the records before it. Each page of the snapshot may have another position.
+     * Like {@link #fetch}, but takes the shortest way to the stream's end: an empty store, or one that is far behind,
+     * gets a recent snapshot instead of the records before it. Each page of the snapshot may have another position.
      *
      * @param cursor the first key of a page of the snapshot, such as {@link StreamPage.Base#nextCursor}
      */

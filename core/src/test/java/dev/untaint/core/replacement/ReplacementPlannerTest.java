@@ -76,7 +76,8 @@ class ReplacementPlannerTest {
         downNames.addAll(List.of("n1", "n7"));
         assertThat(runRounds(100)).isNull();
         downNames.removeAll(List.of("n1", "n7"));
-        replacesANodeAfterTheTimeout();
+        assertThat(runRounds(TIMEOUT_SECONDS)).isNull();
+        assertThat(runRounds(1)).isEqualTo(EXPECTED);
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.Spares;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.replacement.NodeReport;
@@ -25,9 +26,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the {@link ReplacementTable} of a log node or a spare. Each round probes the spares and the node's group, or the
- * metadata group if it has none, and merges their tables. The metadata group's leader probes all nodes, and proposes the
- * replacements. A table takes effect only once it is fsynced. One thread at a time runs rounds, and any may read.
+ * Keeps the {@link ReplacementTable} of a log node or a spare. Each round probes the spares and the node's group, or
+ * the metadata group if it has none, and merges their tables. The metadata group's leader probes all nodes, and
+ * proposes the replacements. A table takes effect only once it is fsynced. One thread at a time runs rounds, and any
+ * may read.
  */
 public final class ReplacementMonitor implements AutoCloseable {
     public static final String REPORT_PATH = "/health/replica";
@@ -135,9 +137,11 @@ public final class ReplacementMonitor implements AutoCloseable {
         replicas.getOwnerExecutor().execute(() -> {
             Coordinator coordinator = replicas.findCoordinator();
             if (coordinator != null) {
-                coordinator.submit(
-                        new MetadataCommand.ReplaceReplica(replacement),
-                        result -> LOG.warn("{}: {}", description, result));
+                coordinator.submit(new MetadataCommand.ReplaceReplica(replacement), result -> {
+                    if (result instanceof CommandResult.Accepted) {
+                        LOG.warn("{}", description);
+                    }
+                });
             }
         });
     }

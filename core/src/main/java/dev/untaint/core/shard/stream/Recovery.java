@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the store up to the end of the stream, page by page, and then reads the shard's state from it. Each page is
  * written with its position, so a crash repeats at most one page. The pages of a snapshot may differ in their
- * positions. The store is then partial, and wiped after a crash, until it has the records from the lowest to the highest.
- * The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
+ * positions. The store is then partial, and wiped after a crash, until it has the records from the lowest to the
+ * highest. The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
  */
 public final class Recovery {
     private static final long RESEND_MILLIS = 500;
