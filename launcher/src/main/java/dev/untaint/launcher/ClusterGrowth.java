@@ -21,9 +21,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds log groups, services and shards to a running cluster, and moves streams. Each addition takes the first nodes of the
- * cluster file that the layout does not have yet, so an interrupted one is resumed by repeating it. If there are none
- * and all nodes are on this machine, it creates them. Not thread-safe.
+ * Adds log groups, services and shards to a running cluster, and moves streams. Each addition takes the first nodes of
+ * the cluster file that the layout does not have yet, so an interrupted one is resumed by repeating it. If there are
+ * none and all nodes are on this machine, it creates them. Not thread-safe.
  */
 public final class ClusterGrowth implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

@@ -142,8 +142,8 @@ public final class ShardServer implements AutoCloseable {
     }
 
     /**
-     * The transport is bound first, which keeps a second process of this node away from the stores. HTTP is bound last, so
-     * that clients use another process until this one can take their requests.
+     * The transport is bound first, which keeps a second process of this node away from the stores. HTTP is bound last,
+     * so that clients use another process until this one can take their requests.
      */
     private void open(ClusterFile cluster, ServiceProcessConfig node, Service service) {
         Settings settings = cluster.settings();

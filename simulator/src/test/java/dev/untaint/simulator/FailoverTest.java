@@ -50,7 +50,7 @@ class FailoverTest {
     private final ShardNode home = scenario.getShard(B);
     private final Map<ClientRequest, Long> startMillisByRequest = new LinkedHashMap<>();
 
-    private enum Failure {
+    enum Failure {
         KILL,
         FREEZE,
         PARTITION,

@@ -17,8 +17,8 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one request and response by which a process without a node id gets the cluster file from a log node, and becomes a
- * member. With TLS, its certificate must have its name and its service.
+ * The one request and response by which a process without a node id gets the cluster file from a log node, and becomes
+ * a member. With TLS, its certificate must have its name and its service.
  */
 public final class JoinExchange {
     static final Codec<Request> REQUEST_CODEC = Codecs.get(Request.class);

@@ -14,7 +14,9 @@ public interface TransportListener {
     /** Reports that messages to or from {@code nodeId} may have been lost. The next send reconnects. */
     void onDisconnect(int nodeId);
 
-    /** Returns a message between shards that has not left this process, before the loss of its connection is reported. */
+    /**
+     * Returns a message between shards that has not left this process, before the loss of its connection is reported.
+     */
     default void onUndelivered(Routed message) {}
 
     /** See {@link MessagePolicy.Responders}. Only a shard waits for the answers of other shards. */

@@ -56,7 +56,9 @@ final class TransportSecurity {
         }
     }
 
-    /** Returns whether the certificate of the peer on {@code channel} has the name and the service of {@code member}. */
+    /**
+     * Returns whether the certificate of the peer on {@code channel} has the name and the service of {@code member}.
+     */
     boolean certifiesMember(Channel channel, Member member) {
         try {
             var certificate = (X509Certificate) channel.pipeline()

@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the ways in which a new owner can get its keys, on a real history and RocksDB, without a network: loading each
- * key from the log's snapshot at its first use, copying the whole snapshot first, and reading a standby's store.
+ * Compares the ways in which a new owner can get its keys, on a real history and RocksDB, without a network: loading
+ * each key from the log's snapshot at its first use, copying the whole snapshot first, and reading a standby's store.
  *
  * <pre>
  * TakeoverBenchmark NEW_DIRECTORY KEY_COUNT FIELDS_PER_KEY

@@ -1,8 +1,8 @@
 package dev.untaint.core.cluster;
 
 /**
- * The ids of nodes and shards. A shard's id is below {@link #MAX_SHARDS}, and is also the id of its home node: the one that
- * the cluster file lists for it. The log nodes follow, group by group, and then the processes that have joined.
+ * The ids of nodes and shards. A shard's id is below {@link #MAX_SHARDS}, and is also the id of its home node: the one
+ * that the cluster file lists for it. The log nodes follow, group by group, and then the processes that have joined.
  */
 public final class NodeIds {
     public static final int MAX_SHARDS = 1 << 13;

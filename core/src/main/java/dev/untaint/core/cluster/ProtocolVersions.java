@@ -3,8 +3,9 @@ package dev.untaint.core.cluster;
 import java.util.OptionalInt;
 
 /**
- * The versions of the protocols between nodes that a build supports. Two nodes connect if their ranges overlap, and then
- * use the newest common version. So an upgrade can roll if the new build keeps the old one's {@code max} in its range.
+ * The versions of the protocols between nodes that a build supports. Two nodes connect if their ranges overlap, and
+ * then use the newest common version. So an upgrade can roll if the new build keeps the old one's {@code max} in its
+ * range.
  */
 public record ProtocolVersions(int min, int max) {
     public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 3);

@@ -10,12 +10,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The newest heartbeat of each member, and the health that follows from it. It lasts for one term of the coordinator. */
+/**
+ * The newest heartbeat of each member, and the health that follows from it. It lasts for one term of the coordinator.
+ */
 final class MemberMonitor {
     private static final long SUSPECT_MILLIS = 2_500;
     private static final long DOWN_MILLIS = 4_000;
     private static final long LOST_MILLIS = 15_000;
-    /** Replaces both timeouts while many members are unresponsive, as in a large partition or at the cluster's start. */
+    /**
+     * Replaces both timeouts while many members are unresponsive, as in a large partition or at the cluster's start.
+     */
     private static final long MASS_FAILURE_TIMEOUT_MILLIS = 60_000;
 
     private static final int MIN_MASS_FAILURE_COUNT = 4;

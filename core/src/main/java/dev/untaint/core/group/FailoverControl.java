@@ -7,6 +7,7 @@ import dev.untaint.core.message.StreamMessage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -77,7 +78,9 @@ final class FailoverControl {
                         term.node.getClusterMillisOrUnknown()));
     }
 
-    /** Returns whether the sender of {@code request} must stand by, since another node has the stream or is to get it. */
+    /**
+     * Returns whether the sender of {@code request} must stand by, since another node has the stream or is to get it.
+     */
     boolean isReservedForOtherNode(ShardSession session, StreamMessage.OpenStream request) {
         int shardId = session.getId();
         int nodeId = term.node.shardAddresses().getNodeId(shardId);
@@ -111,6 +114,16 @@ final class FailoverControl {
             return standbys.isEmpty();
         });
         standbysByShard.keySet().forEach(shardId -> offerStreamIfVacant(shardId, now));
+    }
+
+    /** Returns whether a standby may soon get a stream, which a change of leader would delay by another lease. */
+    boolean isFailoverPending() {
+        long now = term.node.getMonotonicMillis();
+        return standbysByShard.keySet().stream()
+                .map(sessions::get)
+                .filter(Objects::nonNull)
+                .mapToLong(session -> session.getStream().getUnresponsiveMillis(now))
+                .anyMatch(millis -> millis > 2 * Leases.HEARTBEAT_MILLIS && millis < MASS_FAILURE_DELAY_MILLIS);
     }
 
     /** Offers a released stream without waiting for the next reconciliation. */

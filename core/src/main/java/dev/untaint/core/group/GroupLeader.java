@@ -111,6 +111,7 @@ final class GroupLeader {
     boolean isIdle() {
         return isCoordinatorLive()
                 && participant.isIdle()
+                && !failover.isFailoverPending()
                 && term.state.getPolicy().resubmission() == null;
     }
 

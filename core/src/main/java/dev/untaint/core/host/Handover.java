@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes one shard to another process without failing a call. The successor catches up first. Then the shard refuses new
- * calls, which wait at their callers, and releases its stream once the running ones have ended. If they take too long,
- * it serves again, and repeats the attempt later. It runs on the owner thread.
+ * Passes one shard to another process without failing a call. The successor catches up first. Then the shard refuses
+ * new calls, which wait at their callers, and releases its stream once the running ones have ended. If they take too
+ * long, it serves again, and repeats the attempt later. It runs on the owner thread.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);

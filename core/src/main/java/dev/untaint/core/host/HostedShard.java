@@ -17,7 +17,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One shard in a process, as its owner or as a standby. It decides which messages reach the shard, and when it moves. */
+/**
+ * One shard in a process, as its owner or as a standby. It decides which messages reach the shard, and when it moves.
+ */
 final class HostedShard {
     /** A takeover within this time of the owner's request is a handover, and no failover. */
     private static final long TAKEOVER_REQUEST_MILLIS = 1_000;
@@ -40,6 +42,7 @@ final class HostedShard {
     private long rateMillis;
     private long rateCallCount;
     private double callsPerSecond;
+    private boolean wasReady;
     private boolean stopping;
     private boolean stopped;
 
@@ -120,6 +123,7 @@ final class HostedShard {
         int nodeId = host.self.nodeId();
         Assignment assignment = host.table.getAssignment(info.id());
         long writerEpoch = shard.getWriterEpoch();
+        wasReady |= isReady();
         shard.setPreferred(assignment.targetId() == nodeId);
         host.router.setOwner(info.id(), nodeId, writerEpoch);
         answerProbes();
@@ -172,6 +176,20 @@ final class HostedShard {
             proberIds.forEach(proberId -> send(proberId, new CallMessage.ProbeReply()));
             proberIds.clear();
         }
+    }
+
+    /** Returns whether this process serves the shard, or could take it over at once. */
+    boolean isReady() {
+        ShardReport.Role role = getRole();
+        return role == ShardReport.Role.SERVING
+                || (role == ShardReport.Role.STANDBY
+                        && shard.isFollowing()
+                        && shard.getGroupStopReason().isEmpty());
+    }
+
+    /** Returns whether it has been ready, and at most a short outage or a move has followed. */
+    boolean hasBeenReady() {
+        return wasReady && shard.getOutageReason().isEmpty();
     }
 
     ShardReport.Role getRole() {

@@ -18,8 +18,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a process's client requests to the owners of their keys, in this process or another. It belongs to no shard, so
- * a process takes requests whichever shards it serves, and a move fails none. It runs on the owner thread.
+ * Passes a process's client requests to the owners of their keys, in this process or another. It belongs to no shard,
+ * so a process takes requests whichever shards it serves, and a move fails none. It runs on the owner thread.
  */
 final class RequestForwarder {
     final PendingReplies pendingReplies;

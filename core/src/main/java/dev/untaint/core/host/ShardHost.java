@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.Environment;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
@@ -40,8 +41,8 @@ import org.slf4j.LoggerFactory;
  * The state machine of a service's process: the shards that it owns or stands by for, and its clients' requests for all
  * others. It has no threads, I/O, clock or randomness of its own, and every method runs on the owner thread.
  *
- * <p>It hosts its home shard, the shards of which its disk has a store, and those that the placement table assigns to it.
- * So it serves, and takes over, also while the metadata group is down.
+ * <p>It hosts its home shard, the shards of which its disk has a store, and those that the placement table assigns to
+ * it. So it serves, and takes over, also while the metadata group is down.
  */
 public final class ShardHost {
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
@@ -50,6 +51,28 @@ public final class ShardHost {
     private static final long LINGER_MILLIS = 400;
     /** Shards other than the home shard get this fraction of its heap for a repair's feed. */
     private static final int GUEST_FEED_DIVISOR = 4;
+
+    static {
+        // A standby would first use these while calls wait for it.
+        Codecs.generateCodecs(
+                Routed.class,
+                CallMessage.Invoke.class,
+                CallMessage.Reply.class,
+                CallMessage.Forward.class,
+                CallMessage.ForwardReply.class,
+                CallMessage.Confirm.class,
+                CallMessage.CallerConfirm.class,
+                CallMessage.Refused.class,
+                CallMessage.Probe.class,
+                CallMessage.ProbeReply.class,
+                StreamMessage.StreamOffered.class,
+                StreamMessage.OpenStream.class,
+                StreamMessage.StreamOpened.class,
+                StreamMessage.Append.class,
+                StreamMessage.AppendAck.class,
+                StreamMessage.ShardDirective.class,
+                StreamMessage.ShardStatus.class);
+    }
 
     private final HostContext host;
     private final ShardStores stores;
@@ -197,19 +220,20 @@ public final class ShardHost {
     public Optional<String> findReadinessError() {
         if (host.stopping) {
             return Optional.of("the process is stopping");
-        } else if (shards.values().stream().anyMatch(hosted -> hosted.getRole() == ShardReport.Role.SERVING)) {
-            return Optional.empty();
         }
         HostedShard home = shards.get(host.self.nodeId());
         // A process without a home shard can forward requests while its standbys catch up.
-        boolean ready = home != null
-                ? home.getRole() == ShardReport.Role.STANDBY
-                : host.table.findMember(host.self.nodeId()) != null;
-        return shards.values().stream()
-                .map(hosted -> hosted.shard.getGroupStopReason())
-                .filter(reason -> !reason.isEmpty())
-                .findFirst()
-                .or(() -> ready ? Optional.empty() : Optional.of("the shard is recovering or has no lease"));
+        boolean ready = home == null
+                ? host.table.findMember(host.self.nodeId()) != null
+                : home.isReady()
+                        || (home.hasBeenReady() && shards.values().stream().anyMatch(HostedShard::isReady));
+        return ready
+                ? Optional.empty()
+                : shards.values().stream()
+                        .map(hosted -> hosted.shard.getGroupStopReason())
+                        .filter(reason -> !reason.isEmpty())
+                        .findFirst()
+                        .or(() -> Optional.of("the shard is recovering or has no lease"));
     }
 
     public @Nullable Shard findShard(int shardId) {

@@ -15,7 +15,9 @@ public sealed interface PlacementMessage extends Message {
     record Heartbeat(
             Stamp tableVersion, int layoutVersion, @Nullable MemberReport report) implements PlacementMessage {}
 
-    /** The answer to a heartbeat, also sent on each change. {@code layoutChanges} is empty unless there are new ones. */
+    /**
+     * The answer to a heartbeat, also sent on each change. {@code layoutChanges} is empty unless there are new ones.
+     */
     @Tag(106)
     record Update(PlacementTable.Delta delta, List<LayoutChange> layoutChanges, boolean fromLeader)
             implements PlacementMessage {}

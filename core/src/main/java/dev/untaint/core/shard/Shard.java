@@ -216,7 +216,10 @@ public final class Shard {
         return session.isDraining() && session.isServing(context.getMonotonicMillis());
     }
 
-    /** Returns why calls should fail instead of waiting for this process, or an empty string. It follows the shard's name. */
+    /**
+     * Returns why calls should fail instead of waiting for this process, or an empty string. It follows the shard's
+     * name.
+     */
     public String getOutageReason() {
         if (!context.groupStopReason.isEmpty()) {
             return "is not serving: " + context.groupStopReason;
@@ -271,7 +274,9 @@ public final class Shard {
         return phase == Phase.OPEN && session.isDraining();
     }
 
-    /** Releases the stream of a quiescing shard, which becomes a standby. Returns false if it still has running work. */
+    /**
+     * Releases the stream of a quiescing shard, which becomes a standby. Returns false if it still has running work.
+     */
     public boolean releaseIfIdle() {
         if (!isQuiescing() || !session.calls.stop.isIdle()) {
             return false;

@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The stores in a process's data directory: {@code store} and {@code feed} for its home shard, and the same below {@code
- * shards/SHARD_ID} for each other one. Thread-safe.
+ * The stores in a process's data directory: {@code store} and {@code feed} for its home shard, and the same below
+ * {@code shards/SHARD_ID} for each other one. Thread-safe.
  */
 public final class StoreDirectory implements ShardStores, AutoCloseable {
     private final Path dataDirectory;

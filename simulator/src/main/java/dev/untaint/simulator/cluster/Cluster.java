@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes, logs and network of one simulation. The constructor starts every node. */
 public final class Cluster {
@@ -188,10 +189,12 @@ public final class Cluster {
         return getShardNodes(info.service()).stream()
                 .flatMap(node -> node.getInstances().stream())
                 .filter(instance -> !instance.process().isCrashed()
-                        && instance.host().findShard(info.id()) instanceof Shard shard
-                        && shard.isOwner()
-                        && (shard.isServing() || shard.isFinishingCalls()))
+                        && isServing(instance.host().findShard(info.id())))
                 .toList();
+    }
+
+    private static boolean isServing(@Nullable Shard shard) {
+        return shard != null && shard.isOwner() && (shard.isServing() || shard.isFinishingCalls());
     }
 
     /** Describes each time that a stream was granted while an earlier owner could still serve. */

@@ -75,7 +75,10 @@ public final class ReceiptKeeper {
         return isValid;
     }
 
-    /** Moves a standby's receipt to the end of the stream. Returns false if the store is of another history, and is set aside. */
+    /**
+     * Moves a standby's receipt to the end of the stream. Returns false if the store is of another history, and is set
+     * aside.
+     */
     boolean followBranch(StreamMessage.Followed followed, boolean firstInSession) {
         Lineage lineage = followed.lineage();
         boolean isValid = isPrefixOf(lineage, followed.endPosition());
