@@ -1,0 +1,159 @@
+# bin/test-alerts runs these. Samples are 1 minute apart. No alert fires at 4 minutes, and each does at 15.
+rule_files: [../../../../docs/alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_repairs{state="blocked"}', values: '0x4 1x15'}
+      - {series: 'untaint_repairs{state="done"}', values: '3x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintRepairBlocked, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintRepairBlocked
+        exp_alerts:
+          - exp_labels: {state: blocked}
+            exp_annotations:
+              summary: 'A repair makes no progress. `untaint repair list` names what it waits for.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_log_leader{log="metadata"}', values: '1x4 0x15'}
+      - {series: 'untaint_log_leader{log="log-0"}', values: '1x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintNoCoordinator, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintNoCoordinator
+        exp_alerts:
+          - exp_labels: {}
+            exp_annotations:
+              summary: 'The metadata group has no leader, so no repair can start or finish.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_log_stopped{instance="a"}', values: '0x4 1x15'}
+      - {series: 'untaint_log_stopped{instance="b"}', values: '0x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintLogStopped, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintLogStopped
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'a may have lost acknowledged writes. Its /health/ready says what to do.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_log_backlog_bytes{instance="a"}', values: '0x4 9000000x15'}
+      - {series: 'untaint_log_backlog_bytes{instance="b"}', values: '7000000x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintLogLag, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintLogLag
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'a writes records faster than its log group commits them.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_log_applied_index{log="log-0",instance="a"}', values: '0+10000x20'}
+      - {series: 'untaint_log_applied_index{log="log-0",instance="b"}', values: '0x20'}
+      - {series: 'untaint_log_applied_index{log="metadata",instance="a"}', values: '7x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintReplicaLag, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintReplicaLag
+        exp_alerts:
+          - exp_labels: {log: log-0}
+            exp_annotations:
+              summary: 'A replica of log-0 is far behind its leader.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_interrupted_children{instance="a"}', values: '0x4 1x15'}
+      - {series: 'untaint_interrupted_children{instance="b"}', values: '0x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintChildRequestInterrupted, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintChildRequestInterrupted
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'A crash has cut off a child request that a sent. `untaint children list` names it.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_blocked_sends{instance="a"}', values: '1x20'}
+      - {series: 'untaint_blocked_sends{instance="b"}', values: '0x20'}
+      - {series: 'untaint_waiting_calls{instance="a"}', values: '0x20'}
+      - {series: 'untaint_waiting_calls{instance="b"}', values: '1x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintChildRequestBlocked, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintChildRequestBlocked
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'Child requests of a wait for a shard or a deployment. See `untaint children list`.'
+          - exp_labels: {instance: b}
+            exp_annotations:
+              summary: 'Child requests of b wait for a shard or a deployment. See `untaint children list`.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_children_failed_total{instance="a"}', values: '0x12 1x7'}
+      - {series: 'untaint_children_failed_total{instance="b"}', values: '5x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintChildRequestFailed, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintChildRequestFailed
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'A child request that a sent has failed. It is not run again.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_ready{instance="a"}', values: '1x4 0x15'}
+      - {series: 'untaint_ready{instance="b"}', values: '1x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintNodeNotReady, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintNodeNotReady
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'a does not serve. Its /health/ready says why.'
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="untaint",instance="a"}', values: '1x4 0x15'}
+      - {series: 'untaint_ready{job="untaint",instance="a"}', values: '1x4 stale'}
+      - {series: 'untaint_ready{job="other",instance="b"}', values: '1x4 stale'}
+      - {series: 'untaint_ready{job="untaint",instance="c"}', values: '1x20'}
+      - {series: 'up{job="database",instance="d"}', values: '0x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintNodeDown, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintNodeDown
+        exp_alerts:
+          - exp_labels: {instance: a, job: untaint}
+            exp_annotations:
+              summary: 'a does not respond.'
+          - exp_labels: {instance: b, job: other}
+            exp_annotations:
+              summary: 'b does not respond.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_held_effects{instance="a"}', values: '2x20'}
+      - {series: 'untaint_held_effects{instance="b"}', values: '0x12 2x7'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintEffectsHeld, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintEffectsHeld
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'A containment holds effects on a. Repair the attack, or lift the containment.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_certificate_expiry_timestamp_seconds{instance="a"}', values: '1815000x20'}
+      - {series: 'untaint_certificate_expiry_timestamp_seconds{instance="b"}', values: '2592000x20'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintCertificateExpiring, exp_alerts: []}
+      - eval_time: 15m
+        alertname: UntaintCertificateExpiring
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'The certificate of a expires within 21 days. `untaint tls create` renews it.'
