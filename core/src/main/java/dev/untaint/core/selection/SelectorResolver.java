@@ -75,7 +75,9 @@ public final class SelectorResolver {
                 : finder.findRequests(
                         new Selector(null, 0, 0, new long[0], null, null, include, base.defaultFromMillis()));
         Map<Long, FoundRequest> matches = new TreeMap<>(candidates);
-        matches.values().removeIf(found -> !selection.rootCall().matches(found));
+        matches.values()
+                .removeIf(found ->
+                        found.rootCall() != null && !selection.rootCall().matches(found));
         if (matches.isEmpty() && !candidates.isEmpty()) {
             addWarning("service and handler match none of the commands' handlers", listHandlers(candidates));
         } else if (matches.isEmpty() && !included.isEmpty()) {
@@ -89,6 +91,13 @@ public final class SelectorResolver {
         excludedIds.removeAll(new LongOpenHashSet(included.keySet()));
         long[] matchedIds =
                 streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
+        if (!selection.rootCall().equals(RootCallFilter.NONE)) {
+            addWarning(
+                    "commands that are marked whatever their service and handler, because their root call has no record",
+                    formatIds(Arrays.stream(matchedIds)
+                            .filter(id -> !finder.isUndone(id)
+                                    && Objects.requireNonNull(matches.get(id)).rootCall() == null)));
+        }
         long excludedCount = matches.size() - (long) matchedIds.length;
         long[] selectedIds = LongStream.concat(Arrays.stream(matchedIds), streamIds(included))
                 .sorted()
