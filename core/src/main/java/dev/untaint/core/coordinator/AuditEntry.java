@@ -7,6 +7,9 @@ public record AuditEntry(long sequence, Action action, String outcome) {
     /** The name of the action that only reads, and that a viewer can therefore repeat at will. */
     public static final String EXPORT = "export";
 
+    /** The name in the entry with sequence 0, which stands for all dropped entries and passes every filter. */
+    public static final String TRUNCATE = "audit.truncate";
+
     /** What an administrator asked for. An empty {@code target} stands for the repair that the action creates. */
     public record Action(long timeMillis, String actor, String name, String target, String details) {}
 }

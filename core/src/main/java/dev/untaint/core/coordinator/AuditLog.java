@@ -4,14 +4,19 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The newest audit entries. Beyond its limit it drops the oldest. Exports have a limit of their own, so a viewer cannot
- * push the operators' actions out.
+ * The newest audit entries. Beyond its limit it moves the oldest to the process log, and lists their number last.
+ * Exports have a limit of their own, so a viewer cannot push the operators' actions out.
  */
 final class AuditLog {
     static final int MAX_EXPORTS = 10_000;
     static final int MAX_CHANGES = 90_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
 
     private final NavigableMap<Long, AuditEntry> entries = new TreeMap<>();
     private final ArrayDeque<Long> exportSequences = new ArrayDeque<>();
@@ -41,9 +46,25 @@ final class AuditLog {
 
     /** Returns up to {@code maxCount} entries before {@code sequence}, newest first. */
     List<AuditEntry> listBefore(long sequence, int maxCount) {
-        return entries.headMap(sequence, false).descendingMap().values().stream()
+        return Stream.concat(
+                        entries.headMap(sequence, false).descendingMap().values().stream(),
+                        streamTruncationEntry().filter(entry -> entry.sequence() < sequence))
                 .limit(maxCount)
                 .toList();
+    }
+
+    private Stream<AuditEntry> streamTruncationEntry() {
+        long droppedCount = entries.isEmpty() ? 0 : entries.lastKey() - entries.size();
+        if (droppedCount == 0) {
+            return Stream.empty();
+        }
+        var action = new AuditEntry.Action(
+                entries.firstEntry().getValue().action().timeMillis(),
+                "",
+                AuditEntry.TRUNCATE,
+                "cluster",
+                droppedCount + " entries were dropped, and written to the process logs of the metadata nodes");
+        return Stream.of(new AuditEntry(0, action, AuditEntry.ACCEPTED));
     }
 
     private void putEntry(AuditEntry entry) {
@@ -52,7 +73,8 @@ final class AuditLog {
         entries.put(entry.sequence(), entry);
         sequences.add(entry.sequence());
         if (sequences.size() > (export ? MAX_EXPORTS : MAX_CHANGES)) {
-            entries.remove(sequences.remove());
+            String dropped = String.valueOf(entries.remove(sequences.remove()));
+            LOG.warn("The audit log is full, and drops {}", dropped.replaceAll("\\p{Cntrl}", " "));
         }
     }
 }

@@ -42,7 +42,12 @@ class AdminRecordsTest {
 
         List<AuditEntry> entries = state.getAdminRecords().listAuditEntries(Long.MAX_VALUE, Integer.MAX_VALUE);
 
-        assertThat(entries.size()).isEqualTo(AuditLog.MAX_EXPORTS + 1);
+        assertThat(entries.size()).isEqualTo(AuditLog.MAX_EXPORTS + 2);
+        assertThat(entries.getLast().action().name()).isEqualTo(AuditEntry.TRUNCATE);
+        assertThat(entries.getLast().action().details()).startsWith(AuditLog.MAX_CHANGES + " entries were dropped");
+        assertThat(state.getAdminRecords().listAuditEntries(entries.getLast().sequence(), 1))
+                .isEmpty();
+        entries = entries.subList(0, entries.size() - 1);
         assertThat(entries.getLast().action().name()).isEqualTo("repair.apply");
     }
 

@@ -99,8 +99,9 @@ public final class AuditEndpoints {
         List<ObjectNode> rows = new ArrayList<>();
         int scannedCount = 0;
         while (scannedCount < entries.size() && rows.size() < limit) {
-            ObjectNode row = createRow(entries.get(scannedCount++));
-            if (filter.test(row)) {
+            AuditEntry entry = entries.get(scannedCount++);
+            ObjectNode row = createRow(entry);
+            if (filter.test(row) || entry.action().name().equals(AuditEntry.TRUNCATE)) {
                 rows.add(row);
             }
         }
