@@ -138,6 +138,19 @@ class PlantedBugTest {
     }
 
     @Test
+    void leakedReservationBreaksExactlyOnce() {
+        assertDetected(
+                "P3",
+                "no memory shortage was injected",
+                cluster -> cluster.getLogNodes().forEach(node -> node.reserveTracerMemory(0)));
+    }
+
+    @Test
+    void shortenedRetentionBreaksExactlyOnce() {
+        assertDetected("P3", "the retention covers an earlier time", plantFilter(Tampering::shortenRetention));
+    }
+
+    @Test
     void decisionThatNeverArrivesBreaksConvergence() {
         assertDetected(
                 "P3", "no convergence", plantFilter(envelope -> Scenario.isCommitDecision(envelope) ? null : envelope));

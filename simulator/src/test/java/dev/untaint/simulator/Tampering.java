@@ -3,6 +3,7 @@ package dev.untaint.simulator;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
@@ -86,5 +87,38 @@ final class Tampering {
                 append.idLimitMillis(),
                 append.summary(),
                 append.release()));
+    }
+
+    /** Tells the groups that a repair's history starts a second later than it does. */
+    static Envelope shortenRetention(Envelope envelope) {
+        return envelope.message() instanceof ControlMessage.GroupDirective directive
+                ? envelope.withMessage(new ControlMessage.GroupDirective(
+                        directive.stamp(),
+                        directive.commit(),
+                        directive.runs().stream()
+                                .map(Tampering::delayRetainedHistory)
+                                .toList(),
+                        directive.tracedRepairIds(),
+                        directive.expireBeforeMillis(),
+                        directive.obsoleteEpoch(),
+                        directive.layout(),
+                        directive.policy(),
+                        directive.workShare()))
+                : envelope;
+    }
+
+    private static ControlMessage.RunDirective delayRetainedHistory(ControlMessage.RunDirective run) {
+        ControlMessage.RunSetup setup = run.setup();
+        if (setup == null) {
+            return run;
+        }
+        var changed = new ControlMessage.RunSetup(
+                setup.repairId(),
+                setup.epoch(),
+                setup.selector(),
+                setup.retainedFromMillis() + 1_000,
+                setup.leaders(),
+                setup.scope());
+        return new ControlMessage.RunDirective(run.id(), changed, run.round(), run.phase(), run.attempt());
     }
 }

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -48,6 +49,12 @@ public final class DurableState {
     private final List<Long> commitTimestamps = new ArrayList<>();
     private final List<Long> doneTimestamps = new ArrayList<>();
     private final List<Consumer<DurableRecord>> listeners = new ArrayList<>();
+
+    private final Map<Long, RepairTimes> repairTimes = new HashMap<>();
+    private final Map<Long, Long> cancelledMillis = new HashMap<>();
+
+    /** The simulated time and the logical time at which a repair's creation became durable. */
+    public record RepairTimes(long createdMillis, long createdTimestamp) {}
 
     /** The followers never lead, so they never propose. */
     private static final class UnusedLog implements ReplicatedLog {
@@ -158,6 +165,11 @@ public final class DurableState {
         events.log(() -> "durable: transfer " + coordinator.getLayoutStatus().transfer());
         for (Repair repair : getRepairs()) {
             events.log(() -> "durable: repair " + repair.id() + " is " + repair.state());
+            repairTimes.computeIfAbsent(
+                    repair.id(), _ -> new RepairTimes(events.getMillis(), events.createTimestamp()));
+            if (repair.state() instanceof Repair.Cancelled) {
+                cancelledMillis.putIfAbsent(repair.id(), events.getMillis());
+            }
             Repair.Committed commit = repair.findCommit();
             if (commit != null && commit.epoch() > commitTimestamps.size()) {
                 commitTimestamps.add(events.createTimestamp());
@@ -175,6 +187,15 @@ public final class DurableState {
 
     public List<Repair> getRepairs() {
         return coordinator.listStatuses().stream().map(RepairStatus::repair).toList();
+    }
+
+    public RepairTimes getRepairTimes(long repairId) {
+        return Objects.requireNonNull(repairTimes.get(repairId));
+    }
+
+    /** Returns the simulated time at which the cancellation became durable. */
+    public long getCancelledMillis(long repairId) {
+        return Objects.requireNonNull(cancelledMillis.get(repairId));
     }
 
     public List<Resubmission> getResubmissions() {

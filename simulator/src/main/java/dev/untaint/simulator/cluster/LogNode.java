@@ -8,11 +8,14 @@ import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.MachineClock;
 import dev.untaint.simulator.environment.Replica;
 import dev.untaint.simulator.environment.SimulatedNetwork;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import dev.untaint.simulator.environment.SimulatedStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,10 @@ public final class LogNode implements Node {
     private final Cluster cluster;
     private final int nodeId;
     private final MachineClock clock;
+    private final List<Shortage> shortages = new ArrayList<>();
     private Instance instance;
+
+    private record Shortage(long fromMillis, long toMillis) {}
 
     private record Instance(
             SimulatedProcess process,
@@ -77,6 +83,20 @@ public final class LogNode implements Node {
         MemoryBudget.Reservation reservation = instance.context().tracerBudget().createReservation();
         reservation.resize(reservation.getMaxBytes() - freeBytes);
         return reservation;
+    }
+
+    /** Calls {@link #reserveTracerMemory}, and closes the reservation after {@code durationMicros}. */
+    public void injectMemoryShortage(long freeBytes, long durationMicros) {
+        EventQueue events = cluster.getEvents();
+        events.schedule(durationMicros, reserveTracerMemory(freeBytes)::close);
+        shortages.add(
+                new Shortage(events.getMillis(), (events.getMicros() + durationMicros) / EventQueue.MICROS_PER_MILLI));
+    }
+
+    /** Returns whether an injected memory shortage overlaps the interval of simulated time. */
+    public boolean hasMemoryShortage(long fromMillis, long toMillis) {
+        return shortages.stream()
+                .anyMatch(shortage -> shortage.fromMillis <= toMillis && fromMillis <= shortage.toMillis);
     }
 
     public OptionalLong findAgreedTimeMillis() {

@@ -1,6 +1,5 @@
 package dev.untaint.simulator.invariant;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
@@ -69,11 +68,11 @@ public final class ExactlyOnceInvariant implements Invariant {
             report.accept(run.administrator().getCreatedCount() + " idempotency keys created " + repairs);
         }
         for (Repair repair : repairs) {
-            if (repair.state() instanceof Repair.Cancelled(String reason)
-                    && !reason.equals(Administrator.CANCEL_REASON)
-                    && !reason.contains(MemoryBudget.CONTENTION_TEXT)
-                    && !run.cluster().getOptions().hasShortRetention()) {
-                report.accept("repair " + repair.id() + " was refused although nothing has expired: " + reason);
+            if (repair.state() instanceof Repair.Cancelled(String reason)) {
+                String error = new CancellationCheck(run, repair).findError(reason);
+                if (error != null) {
+                    report.accept("repair " + repair.id() + " was refused although " + error + ": " + reason);
+                }
             }
         }
     }

@@ -80,7 +80,8 @@ final class TaintBounds {
     long findEndTimestamp(long requestId) {
         long timestamp = 0;
         for (long id = requestId; id != Ids.NONE; id = findRetainedSenderId(id)) {
-            if (lastRootSteps.get(id) instanceof DurableRecord last) {
+            DurableRecord last = lastRootSteps.get(id);
+            if (last != null) {
                 timestamp = Math.max(timestamp, last.timestamp());
             }
         }
@@ -89,7 +90,8 @@ final class TaintBounds {
 
     /** Returns {@link Ids#NONE} for a client's request, and if the sending step may have expired. */
     long findRetainedSenderId(long requestId) {
-        return sendingSteps.get(requestId) instanceof DurableRecord step && step.timestamp() >= retainedTimestamp
+        DurableRecord step = sendingSteps.get(requestId);
+        return step != null && step.timestamp() >= retainedTimestamp
                 ? getRequest(step).id()
                 : Ids.NONE;
     }

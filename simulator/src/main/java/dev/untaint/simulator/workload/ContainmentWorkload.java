@@ -1,6 +1,5 @@
 package dev.untaint.simulator.workload;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.List;
@@ -118,9 +117,6 @@ final class ContainmentWorkload {
     private void exhaustMemory() {
         long freeBytes = events.getRandom().nextLong(MAX_FREE_BYTES);
         long durationMicros = events.drawMicros(300, 5_000);
-        cluster.getLogNodes().forEach(node -> {
-            MemoryBudget.Reservation reservation = node.reserveTracerMemory(freeBytes);
-            events.schedule(durationMicros, reservation::close);
-        });
+        cluster.getLogNodes().forEach(node -> node.injectMemoryShortage(freeBytes, durationMicros));
     }
 }

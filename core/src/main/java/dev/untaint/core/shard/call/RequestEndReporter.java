@@ -62,10 +62,13 @@ public final class RequestEndReporter {
 
     /** A child request is delivered until it has ended, and a client may repeat an idempotency key. */
     private boolean mayResume(long requestId) {
-        return (Ids.getShardId(requestId) == context.info.id() && parts.outbox.isPending(requestId))
-                || (parts.journal.findCall(new CallId(requestId, "")) instanceof CallJournal.Entry entry
-                        && entry.call().request().parentId() == Ids.NONE
-                        && entry.call().output() == null
-                        && context.ownsKey(entry.call().key()));
+        if (Ids.getShardId(requestId) == context.info.id() && parts.outbox.isPending(requestId)) {
+            return true;
+        }
+        CallJournal.Entry entry = parts.journal.findCall(new CallId(requestId, ""));
+        return entry != null
+                && entry.call().request().parentId() == Ids.NONE
+                && entry.call().output() == null
+                && context.ownsKey(entry.call().key());
     }
 }

@@ -93,8 +93,8 @@ final class RequestEndTracker {
                 query.mayHaveOrphans |= ended.mayHaveOrphans();
             }
             advanceQuery(query);
-            if (!checkEnded(query.senderId) && queries.get(query.senderId) instanceof Query next) {
-                started.add(next);
+            if (!checkEnded(query.senderId) && queries.containsKey(query.senderId)) {
+                started.add(queries.get(query.senderId));
             }
         }
         sendDueQueries(started, context.getMonotonicMillis());
@@ -115,7 +115,8 @@ final class RequestEndTracker {
     private void startQuery(long requestId) {
         Query query = new Query(requestId);
         int originId = Ids.getShardId(requestId);
-        if (!(context.topology.findShard(originId) instanceof ShardInfo origin && isRetired(origin))) {
+        ShardInfo origin = context.topology.findShard(originId);
+        if (origin == null || !isRetired(origin)) {
             query.pendingShardIds.set(originId);
         }
         for (LayoutChange change : context.topology.getChanges()) {
