@@ -50,6 +50,26 @@ A lift without `max_held` is still accepted, because documented scripts call it 
 
 They are refused at the receiver's admission. A check at the sender would miss a delivery that is already in transit or parked.
 
+## Requests that still run
+
+The independent check emitted, slept and then read a forged value. The effect was traced and executed during the sleep. A child's effect escaped likewise,
+when its sender read the value later. So the trace must begin after the request and all its ancestors have ended. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Wait for the root call's last record in the history | A crash leaves none, so a clean effect would wait for the lift. A record also names only the parent. |
+| A barrier: wait for all requests that ran when the effect was due | It needs no ancestors, but one sleep of 10 minutes, or one shard that is down, stops all effects. |
+| Deliver no child before its sender has ended | It misses the children from before the containment, and delays those that emit nothing. |
+| Query the shard in each id, and walk up the senders | Chosen. No format changes, and no cost without a containment. A long chain of senders is walked once, then cached. |
+
+An effect that has waited 1 s returns to a queue that can spill, so one request's effects cannot fill the 16 MiB of checks.
+
+This does not make taint final. A request may have read the write of a running request that is tainted later. Excluding that needs a trace from every
+running request, or the barrier, repeated until no writer runs. An abandoned callee is noticed only if its caller's step is in the root call's group.
+
+A contained principal's running requests still finish. They are members already, so their effects and children are held, and a repair undoes their writes.
+Aborting them would leave half a transfer behind if the containment turns out to be a mistake.
+
 ## Why the simulator missed these
 
 The old invariant checked only the principal's own effects, which the shard held without any trace. So it passed however wrong the trace was.
