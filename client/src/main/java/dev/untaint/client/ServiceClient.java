@@ -9,6 +9,7 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,16 +23,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses the
- * connection. It never repeats a call that may have arrived, since calls are not idempotent. Thread-safe.
+ * connection. Only {@link #callIdempotently} repeats a call that may have arrived. Thread-safe.
  */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+    private static final long MIN_BACKOFF_MILLIS = 50;
+    private static final long MAX_BACKOFF_MILLIS = 1_000;
+    private static final int TOO_MANY_REQUESTS = 429;
 
     private final HttpClient http;
     private final ServiceNodeConfig firstNode;
@@ -57,43 +62,90 @@ public final class ServiceClient implements AutoCloseable {
     /** Calls a handler with {@code body} as it is. The first shard answers for a service that does not exist. */
     public CallResponse callWithJson(String principal, String service, String key, String handler, String body)
             throws InterruptedException {
-        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(principal)) {
-            // HttpClient would send another name, which no containment or selector of this one matches.
-            throw new IllegalArgumentException("this client can send only an ASCII principal, but got " + principal);
-        }
-        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(principal) || !principal.equals(principal.strip())) {
-            // The JDK's client would replace or trim those characters, so two principals would become one.
-            throw new IllegalArgumentException(
-                    "principal must be ASCII without surrounding spaces, but is '" + principal + "'");
-        }
-        ShardInfo owner = topology.findOwner(service, key);
-        List<ServiceNodeConfig> nodes = new ArrayList<>(nodesByService.getOrDefault(service, List.of(firstNode)));
-        Collections.rotate(nodes, owner == null ? 0 : -owner.index());
-        String path =
-                Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
+        checkHeaderValue("principal", principal);
+        List<URI> urls = listUrls(service, key, handler);
         for (int index = 0; ; index++) {
             try {
-                return post(nodes.get(index).httpUrl().resolve(path), principal, body);
+                return post(createRequest(urls.get(index), principal, body).build());
             } catch (ApiException e) {
-                if (!(e.getCause() instanceof ConnectException) || index == nodes.size() - 1) {
+                if (!(e.getCause() instanceof ConnectException) || index == urls.size() - 1) {
                     throw e;
                 }
             }
         }
     }
 
-    private CallResponse post(URI url, String principal, String body) throws InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(url)
+    /**
+     * Calls a command with an {@code Idempotency-Key}, so that it runs at most once. After a status of 429, 500 or 503,
+     * or without a response, the call is repeated on the service's next process, until {@code retryTimeout} has passed.
+     * It may be repeated with the same key and {@code body} for 24 hours.
+     *
+     * @throws ApiException if no attempt had another result; the command may have run, whatever its status is
+     */
+    public CallResponse callIdempotently(
+            String principal,
+            String service,
+            String key,
+            String handler,
+            String body,
+            String idempotencyKey,
+            Duration retryTimeout)
+            throws InterruptedException {
+        checkHeaderValue("principal", principal);
+        checkHeaderValue("idempotencyKey", idempotencyKey);
+        List<URI> urls = listUrls(service, key, handler);
+        long startNanos = System.nanoTime();
+        long backoffMillis = MIN_BACKOFF_MILLIS;
+        for (int attempt = 0; ; attempt++) {
+            try {
+                CallResponse response = post(createRequest(urls.get(attempt % urls.size()), principal, body)
+                        .header("Idempotency-Key", idempotencyKey)
+                        .build());
+                boolean repeatable = response.status() == TOO_MANY_REQUESTS
+                        || response.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR;
+                return repeatable ? response.requireSuccess() : response;
+            } catch (ApiException e) {
+                if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(retryTimeout) >= 0) {
+                    throw e;
+                }
+            }
+            Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        }
+    }
+
+    /** The JDK's client would replace or trim other characters, so two values would become one. */
+    private static void checkHeaderValue(String name, String value) {
+        if (!StandardCharsets.US_ASCII.newEncoder().canEncode(value) || !value.equals(value.strip())) {
+            throw new IllegalArgumentException(
+                    name + " must be ASCII without surrounding spaces, but is '" + value + "'");
+        }
+    }
+
+    /** The home process of the key's shard is first. */
+    private List<URI> listUrls(String service, String key, String handler) {
+        ShardInfo owner = topology.findOwner(service, key);
+        List<ServiceNodeConfig> nodes = new ArrayList<>(nodesByService.getOrDefault(service, List.of(firstNode)));
+        Collections.rotate(nodes, owner == null ? 0 : -owner.index());
+        String path =
+                Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
+        return nodes.stream().map(node -> node.httpUrl().resolve(path)).toList();
+    }
+
+    private static HttpRequest.Builder createRequest(URI url, String principal, String body) {
+        return HttpRequest.newBuilder(url)
                 .timeout(CALL_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .header("Untaint-Principal", principal)
-                .POST(BodyPublishers.ofString(UrlPaths.requireUnicode(body)))
-                .build();
+                .POST(BodyPublishers.ofString(UrlPaths.requireUnicode(body)));
+    }
+
+    private CallResponse post(HttpRequest request) throws InterruptedException {
         try {
             HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
             return new CallResponse(response.statusCode(), response.headers(), Json.MAPPER.readTree(response.body()));
         } catch (IOException e) {
-            throw new ApiException("no response from " + url, e);
+            throw new ApiException("no response from " + request.uri(), e);
         }
     }
 

@@ -1,0 +1,172 @@
+package dev.untaint.testkit;
+
+import static dev.untaint.api.HandlerOption.PUBLIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.api.Application;
+import dev.untaint.api.CommandContext;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.Field;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.client.CallResponse;
+import dev.untaint.client.Selector;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.runtime.Caller;
+import dev.untaint.runtime.EmbeddedShard;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real handlers resume, and real clients repeat commands. The shard of "ledger" is embedded. */
+class ResumedRequestsTest {
+    private static final Field<Long> BALANCE = Field.int64("balance");
+    private static final CommandRef<Long, Long> CREDIT = CommandRef.of("ledger", "credit", Long.class, Long.class);
+    private static final CommandRef<Long, Long> PAY = CommandRef.of("orders", "pay", Long.class, Long.class);
+    private static final CommandRef<Boolean, Void> PLACE = CommandRef.of("orders", "place", Boolean.class);
+    private static final CommandRef<Boolean, Void> SETTLE = CommandRef.of("orders", "settle", Boolean.class);
+    private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("orders", "get_balance", Long.class);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Map<String, Integer> HTTP_CALL_COUNTS = new ConcurrentHashMap<>();
+
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cluster;
+    private static EmbeddedShard ledger;
+
+    public record Receipt(long balance) {}
+
+    private record Shop() implements Application {
+        private static final QueryRef<Void, Long> PING = QueryRef.of("gate", "ping", Long.class);
+
+        @Override
+        public String name() {
+            return "shop";
+        }
+
+        @Override
+        public List<Service> services(Map<String, String> settings) {
+            return List.of(
+                    Service.named("gate").query(PING, _ -> 0L).build(),
+                    Service.named("ledger")
+                            .command(
+                                    CREDIT,
+                                    (context, cents) -> {
+                                        context.add(BALANCE, cents);
+                                        return context.get(BALANCE);
+                                    },
+                                    PUBLIC)
+                            .build(),
+                    Service.named("orders")
+                            .command(PAY, (context, cents) -> context.call(CREDIT, context.key(), cents), PUBLIC)
+                            .voidCommand(
+                                    PLACE,
+                                    (context, isData) -> context.send(SETTLE, context.key(), isData, Duration.ZERO),
+                                    PUBLIC)
+                            .voidCommand(SETTLE, Shop::settle)
+                            .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
+                            .build());
+        }
+
+        /** Ends with a balance of 5 only if the resumed handler has got the same time, randomness and result. */
+        private static void settle(CommandContext context, boolean isData) {
+            Object result = context.callOverHttp(headers -> {
+                HTTP_CALL_COUNTS.merge("data=" + isData, 1, Integer::sum);
+                Caller caller = new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER));
+                long balance = Objects.requireNonNull(
+                        ledger.call(caller, CREDIT, "data=" + isData, 5L).output());
+                return isData ? new Receipt(balance) : new StringBuilder();
+            });
+            long noise = context.now().toEpochMilli() + context.random().nextInt();
+            context.add(BALANCE, noise);
+            context.call(PING, "gate");
+            context.add(BALANCE, ((Receipt) result).balance() - noise);
+        }
+    }
+
+    @BeforeAll
+    static void startCluster() throws InterruptedException {
+        cluster = TestCluster.start(
+                directory,
+                new Shop(),
+                ClusterSpec.builder("shop")
+                        .service("orders", 1)
+                        .service("ledger", 1)
+                        .service("gate", 1));
+        cluster.getNodes().stopNode("ledger-0");
+        ledger = EmbeddedShard.start(ClusterDirectory.open(directory).getClusterFilePath(), "ledger-0", new Shop());
+        await().atMost(TIMEOUT).until(ledger::isReady);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        ledger.close();
+        cluster.close();
+    }
+
+    @Test
+    void childResumesWithTheRecordedResultOfItsHttpCallOrElseIsListed() throws InterruptedException {
+        cluster.getNodes().stopNode("gate-0");
+        for (boolean isData : List.of(true, false)) {
+            cluster.call("ada", PLACE, "data=" + isData, isData);
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.call("ada", GET_BALANCE, "data=" + isData, null), balance -> balance != 0);
+        }
+
+        cluster.getNodes().stopNode("orders-0");
+        cluster.getNodes().startNode("orders-0");
+        cluster.getNodes().startNode("gate-0");
+        cluster.awaitQuiescence();
+
+        assertThat(cluster.call("ada", GET_BALANCE, "data=true", null)).isEqualTo(5);
+        assertThat(HTTP_CALL_COUNTS).isEqualTo(Map.of("data=true", 1, "data=false", 1));
+        assertThat(cluster.getAdminClient().getList("/v1/children"))
+                .singleElement()
+                .asString()
+                .contains("interrupted", "data=false", "java.lang.StringBuilder");
+    }
+
+    @Test
+    void clientRepeatsCommandUntilItsServiceIsBack() throws Exception {
+        cluster.getNodes().stopNode("orders-0");
+        FutureTask<CallResponse> first = new FutureTask<>(() -> pay("7"));
+        Thread.startVirtualThread(first);
+        cluster.getNodes().startNode("orders-0");
+        String requestId = first.get().requireSuccess().getRequestId();
+
+        CallResponse second = pay("7");
+
+        assertThat(second.getRequestId()).isEqualTo(requestId);
+        assertThat(second.body().asLong()).isEqualTo(7);
+        assertThat(pay("8").status()).isEqualTo(400);
+        cluster.repair(Selector.ofPrincipal("bob"));
+        assertThat(pay("7").status()).isEqualTo(409);
+    }
+
+    @Test
+    void embeddedShardTakesIdempotencyKey() {
+        Caller caller = new Caller("cy", null, null, "key-1");
+
+        EmbeddedShard.Result<Long> first = ledger.call(caller, CREDIT, "embedded", 3L);
+
+        assertThat(first.output()).isEqualTo(3);
+        assertThat(ledger.call(caller, CREDIT, "embedded", 3L)).isEqualTo(first);
+        assertThatThrownBy(() -> ledger.call(caller, CREDIT, "embedded", 4L)).hasMessageContaining("another body");
+    }
+
+    private static CallResponse pay(String body) throws InterruptedException {
+        return cluster.getServiceClient().callIdempotently("bob", "orders", "paid", "pay", body, "key-1", TIMEOUT);
+    }
+}
