@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,17 @@ class ArchitectureTest {
                         access -> IMPURE_MEMBER
                                 .matcher(access.getTarget().getFullName())
                                 .matches()))
+                .check(CLASSES);
+    }
+
+    @Test
+    void shardHasNoPackageCycle() {
+        SlicesRuleDefinition.slices()
+                .matching("dev.untaint.core.(**)")
+                .that(DescribedPredicate.describe(
+                        "belong to the shard", slice -> slice.getNamePart(1).matches("step|shard.*")))
+                .should()
+                .beFreeOfCycles()
                 .check(CLASSES);
     }
 }

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -68,6 +70,12 @@ class CommitCountTest {
         assertThat(countCommits(shape.root, true, true)).isEqualTo(shape.trackedCount + 1);
     }
 
+    @Test
+    void commandWithIdempotencyKeyOverlapsNoCommits() {
+        assertThat(createShapes().map(shape -> countCommits(shape.root, true, false, "key")))
+                .containsExactly(9, 4, 4, 5, 3, 5, 14, 26);
+    }
+
     /** The gateway reads the user's account, and calls {@code callee}. */
     private static Shape createShape(String name, Program callee, int untrackedCount, int trackedCount) {
         return new Shape(name, command(0, GET, call(callee)), untrackedCount, trackedCount);
@@ -92,8 +100,13 @@ class CommitCountTest {
         return new ServiceKey(ClusterOptions.getServiceName(service), "k");
     }
 
-    /** Delivers the log's acknowledgements in rounds, and returns the number of rounds before the response. */
     private static int countCommits(Program root, boolean trackingEnabled, boolean resubmittable) {
+        return countCommits(root, trackingEnabled, resubmittable, null);
+    }
+
+    /** Delivers the log's acknowledgements in rounds, and returns the number of rounds before the response. */
+    private static int countCommits(
+            Program root, boolean trackingEnabled, boolean resubmittable, @Nullable String idempotencyKey) {
         ShardOptions defaults = ShardOptions.DEFAULTS;
         var options =
                 new ShardOptions(defaults.limits(), trackingEnabled, defaults.cacheBytes(), defaults.timeoutMillis());
@@ -103,7 +116,9 @@ class CommitCountTest {
         if (!resubmittable) {
             scenario.getSimulation().disableResubmission();
         }
-        ClientRequest request = scenario.getSimulation().submit(USER, root);
+        ClientRequest request = scenario.getSimulation()
+                .getClients()
+                .submit(scenario.getShard(root.target()).getNewestInstance(), USER, root, idempotencyKey);
         for (int commitCount = 0; ; commitCount++) {
             var hold = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.AppendAck);
             scenario.runFor(ROUND_MILLIS);

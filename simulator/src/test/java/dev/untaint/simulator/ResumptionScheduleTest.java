@@ -169,7 +169,8 @@ class ResumptionScheduleTest {
         crashAndWipe(A);
 
         assertThat(scenario.waitForOutcome(submitWithKey(program))).isEqualTo(Outcome.OK);
-        assertFinalState(new Value.Int(1), new Value.Int(1));
+        scenario.assertPromisesHold();
+        assertThat(List.of(scenario.readField(A), scenario.readField(B))).containsOnly(new Value.Int(1));
         assertThat(scenario.getSimulation().getSink().getDeliveries())
                 .extracting(EffectSink.Delivery::isCompensation)
                 .containsExactly(false, false, false, false, true, false);

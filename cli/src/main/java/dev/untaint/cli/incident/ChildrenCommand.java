@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code untaint children}. */
-@Command(name = "children", description = "Lists the child requests that wait, or that a crash has interrupted.")
+@Command(name = "children", description = "Lists the child requests that wait, or that cannot be resumed.")
 public final class ChildrenCommand {
     @Command(name = "list", description = "Exits with 3 if a child request is interrupted, and 1 if a shard is silent.")
     int listChildren(@Mixin ConnectionOptions options) throws InterruptedException {

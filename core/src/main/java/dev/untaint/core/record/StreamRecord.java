@@ -165,7 +165,7 @@ public sealed interface StreamRecord {
     @Tag(50)
     record ChildFinished(long childId, long dueMillis, Outcome outcome) implements StreamRecord {}
 
-    /** Follows the {@link SendCompleted} of a child request that may have committed only some of its steps. */
+    /** An earlier form of {@link RequestInterrupted}, which no shard writes. */
     @Tag(51)
     record SendInterrupted(ChildSummary child) implements StreamRecord {}
 

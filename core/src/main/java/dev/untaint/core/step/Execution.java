@@ -11,6 +11,11 @@ public interface Execution {
      */
     void abort();
 
+    /** Returns whether the handler is in an exchange over HTTP, which no other attempt of the call could complete. */
+    default boolean isInExchange() {
+        return false;
+    }
+
     /** The call has ended in any way, and its output no longer waits for the log. */
     default void release() {}
 }

@@ -86,9 +86,11 @@ public final class ContextTickets {
         }
         HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, request);
         exchanges.put(ticket.toString(), exchange);
+        thread.setInExchange(true);
         try {
             return exchange.run(thread);
         } finally {
+            thread.setInExchange(false);
             exchanges.remove(ticket.toString());
             loop.execute(exchange::close);
         }

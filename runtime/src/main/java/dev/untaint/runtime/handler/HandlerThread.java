@@ -40,6 +40,7 @@ final class HandlerThread implements Execution {
     private volatile @Nullable StepContext step;
 
     private volatile boolean aborted;
+    private volatile boolean inExchange;
 
     /** Creates an execution; {@code body} runs the handler, returns how its last step ends, and never throws. */
     HandlerThread(
@@ -77,6 +78,15 @@ final class HandlerThread implements Execution {
     @Override
     public void release() {
         onRelease.run();
+    }
+
+    @Override
+    public boolean isInExchange() {
+        return inExchange;
+    }
+
+    void setInExchange(boolean inExchange) {
+        this.inExchange = inExchange;
     }
 
     /** Returns the running step, or throws if the caller is not the handler or the call is over. */

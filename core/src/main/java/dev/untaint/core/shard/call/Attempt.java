@@ -27,8 +27,6 @@ final class Attempt {
     long abortedRunId;
     /** The sends and emits that a resubmitted call has run again. */
     List<Op> repeatedOutputs = List.of();
-    /** The handler may wait for an exchange over HTTP, which no other attempt could complete. */
-    boolean exchangeOpen;
     /** The call ends without its handler. */
     boolean stopped;
 

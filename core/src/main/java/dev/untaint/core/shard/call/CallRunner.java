@@ -204,9 +204,6 @@ public final class CallRunner {
     }
 
     void suspend(Call call, StepResult result) {
-        if (call.attempt instanceof Attempt attempt && !(result instanceof StepResult.Call)) {
-            attempt.exchangeOpen = result instanceof StepResult.Await;
-        }
         call.deadlineMillis = Call.NO_DEADLINE;
         if (result instanceof StepResult.Call(List<CallTarget> targets)) {
             startCalls(call, targets);

@@ -57,7 +57,7 @@ public final class GracefulStop {
             return elapsedMillis >= CLIENT_GRACE_MILLIS;
         }
         boolean exchangeOpen =
-                parts.runner.getCalls().stream().anyMatch(call -> call.attempt != null && call.attempt.exchangeOpen);
+                parts.runner.getCalls().stream().anyMatch(call -> call.attempt != null && isInExchange(call));
         return elapsedMillis >= (exchangeOpen ? MAX_MILLIS : WAIT_TIMEOUT_MILLIS);
     }
 
@@ -72,7 +72,11 @@ public final class GracefulStop {
     private static boolean canLeaveToNextOwner(Call call, long nowMillis) {
         return call.attempt instanceof Attempt attempt
                 && !(attempt.owner instanceof CallOwner.Client)
-                && !attempt.exchangeOpen
+                && !isInExchange(call)
                 && (call.stepCount == 0 || nowMillis - attempt.lastStepMillis >= RESUMABLE_GRACE_MILLIS);
+    }
+
+    private static boolean isInExchange(Call call) {
+        return call.execution != null && call.execution.isInExchange();
     }
 }

@@ -38,7 +38,7 @@ public final class JournalCleaner {
 
     private static final long SCAN_INTERVAL_MILLIS = 30_000;
     private static final int MAX_CANDIDATES = 200_000;
-    private static final int MAX_SCANNED_CANDIDATES = 20_000;
+    private static final int MAX_SCANNED_CALLS_PER_ROUND = 20_000;
     private static final int MAX_MESSAGE_CALLS = 512;
     private static final int MAX_RECORD_KEYS = 4_096;
 
@@ -65,6 +65,7 @@ public final class JournalCleaner {
     private long attemptWatermark;
     private long roundMillis = Long.MIN_VALUE;
     private long scanMillis = Long.MIN_VALUE;
+    private int scannedCount;
     private boolean scanNeeded = true;
 
     JournalCleaner(CallComponents parts) {
@@ -94,6 +95,7 @@ public final class JournalCleaner {
         deleteDueCalls(nowMillis);
         if (nowMillis >= roundMillis) {
             roundMillis = nowMillis + ROUND_MILLIS;
+            scannedCount = 0;
             sendChecks();
         }
         if (scanNeeded && nowMillis >= scanMillis) {
@@ -199,11 +201,12 @@ public final class JournalCleaner {
     }
 
     private void scanFrom(byte[] firstKey) {
-        if (candidates.size() >= MAX_SCANNED_CANDIDATES) {
+        if (scannedCount >= MAX_SCANNED_CALLS_PER_ROUND) {
             session.schedule(ROUND_MILLIS / 4, () -> scanFrom(firstKey));
             return;
         }
         session.storeWriter.submit(() -> readRows(firstKey), session.guard(rows -> {
+            scannedCount += rows.size();
             for (Row row : rows) {
                 candidates.putIfAbsent(
                         new CallId(Table.parseId(row.key), JournalLayout.parseCallPath(row.key)),

@@ -36,7 +36,9 @@ public final class OutgoingAttempts {
         final Call caller;
         final CallTarget target;
 
+        private long startMillis = NEVER;
         private long attemptMillis;
+        private long sentMillis;
         private long firstDeferralMillis = NEVER;
         private long backoffMillis;
         private long retryMillis;
@@ -50,7 +52,8 @@ public final class OutgoingAttempts {
 
         abstract CallMessage.Invoke createInvoke(long callId);
 
-        abstract void onReply(CallMessage.Reply reply);
+        /** {@code heldMillis} is the time before the last attempt, which is no sign of overload. */
+        abstract void onReply(CallMessage.Reply reply, long heldMillis);
 
         abstract void onTimeout(String reason);
     }
@@ -98,6 +101,8 @@ public final class OutgoingAttempts {
         Peer peer = peers.computeIfAbsent(owner.id(), Peer::new);
         long callId = context.createMessageId();
         entry.attemptMillis = context.getMonotonicMillis();
+        entry.sentMillis = entry.attemptMillis;
+        entry.startMillis = Math.min(entry.startMillis, entry.attemptMillis);
         peer.entries.put(callId, entry);
         if (!peer.isUnresponsive(entry.attemptMillis)) {
             sendAttempt(peer, callId, entry);
@@ -108,7 +113,7 @@ public final class OutgoingAttempts {
         Entry entry = removeEntry(senderId, reply.callId());
         if (entry != null) {
             entry.caller.waitReason = null;
-            entry.onReply(reply);
+            entry.onReply(reply, entry.sentMillis - entry.startMillis);
         }
     }
 
@@ -141,6 +146,7 @@ public final class OutgoingAttempts {
         for (long callId : callIds) {
             Entry entry = peer.entries.get(callId);
             if (entry != null && !entry.caller.hasEnded()) {
+                entry.sentMillis = context.getMonotonicMillis();
                 sendAttempt(peer, callId, entry);
             }
         }

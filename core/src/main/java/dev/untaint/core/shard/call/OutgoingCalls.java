@@ -127,7 +127,9 @@ public final class OutgoingCalls {
         }
 
         @Override
-        void onReply(CallMessage.Reply reply) {
+        void onReply(CallMessage.Reply reply, long heldMillis) {
+            caller.pausedMillis =
+                    Math.max(caller.pausedMillis, join.pausedMillisBefore + heldMillis + reply.pausedMillis());
             if (reply.outcome() == Outcome.OUTCOME_UNKNOWN) {
                 join.stopReason = new CallOutput(reply.outcome(), reply.body()).getMessage();
             }

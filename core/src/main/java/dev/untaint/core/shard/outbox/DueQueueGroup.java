@@ -3,10 +3,8 @@ package dev.untaint.core.shard.outbox;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
-import dev.untaint.core.shard.stream.TableScan;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
-import dev.untaint.core.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,24 +41,6 @@ public final class DueQueueGroup<E extends DueQueue.Entry> {
         this.session = session;
         this.context = context;
         this.owner = owner;
-    }
-
-    /** Deletes the queues of earlier sessions. Only for a task of the {@link StoreWriter}. */
-    public static void deleteQueues(Store store) {
-        byte[] prefix = Table.QUEUE.getPrefix();
-        byte[] startKey = prefix;
-        while (true) {
-            List<Mutation> deletions = new ArrayList<>();
-            store.scanFrom(prefix, startKey, (key, _) -> {
-                deletions.add(new Mutation(key, null));
-                return deletions.size() < TableScan.PAGE_ENTRIES;
-            });
-            if (deletions.isEmpty()) {
-                return;
-            }
-            store.write(deletions, store.getAppliedPosition());
-            startKey = deletions.getLast().key();
-        }
     }
 
     DueQueue<E> createQueue() {

@@ -1,12 +1,14 @@
 package dev.untaint.core.shard.stream;
 
-import dev.untaint.core.shard.outbox.DueQueueGroup;
+import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -27,7 +29,7 @@ public record RecoveredState(
 
     /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
     static RecoveredState read(Store store) {
-        DueQueueGroup.deleteQueues(store);
+        deleteQueues(store);
         Map<Long, Long> repair = readTable(store, Table.REPAIR, StoreLayout.NUMBER_CODEC::decode);
         Map<Long, Long> clock = readTable(store, Table.CLOCK, StoreLayout.NUMBER_CODEC::decode);
         return new RecoveredState(
@@ -60,5 +62,23 @@ public record RecoveredState(
             return true;
         });
         return entries;
+    }
+
+    /** Deletes the queues of earlier sessions. */
+    private static void deleteQueues(Store store) {
+        byte[] prefix = Table.QUEUE.getPrefix();
+        byte[] startKey = prefix;
+        while (true) {
+            List<Mutation> deletions = new ArrayList<>();
+            store.scanFrom(prefix, startKey, (key, _) -> {
+                deletions.add(new Mutation(key, null));
+                return deletions.size() < TableScan.PAGE_ENTRIES;
+            });
+            if (deletions.isEmpty()) {
+                return;
+            }
+            store.write(deletions, store.getAppliedPosition());
+            startKey = deletions.getLast().key();
+        }
     }
 }
