@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses the
- * connection. Only {@link #callIdempotently} repeats a call that may have arrived. Thread-safe.
+ * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses
+ * the connection. Only {@link #callIdempotently} repeats a call that may have arrived. Thread-safe.
  */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);

@@ -75,7 +75,8 @@ final class StepDetailsCodec {
         if (!details.pairedEmits().isEmpty()) {
             PAIRED_EMITS_CODEC.write(writer, details.pairedEmits());
         }
-        if (details.keyedRun() instanceof KeyedRun run) {
+        KeyedRun run = details.keyedRun();
+        if (run != null) {
             writer.writeSigned(requestId - run.requestId());
             writer.writeSigned(run.requestId() - run.firstRequestId());
         }

@@ -43,9 +43,11 @@ public final class RecordedStep implements KeyView {
                 case Op.GetAll _, Op.AtLeast _ -> {}
             }
         }
-        if (record != null && record.details().resumePoint() instanceof ResumePoint point) {
+        StepDetails details = record == null ? StepDetails.NONE : record.details();
+        ResumePoint point = details.resumePoint();
+        if (point != null) {
             point.observedFields().forEach(observed -> values.put(observed.field(), observed.value()));
-            for (StepDetails.PairedEmit paired : record.details().pairedEmits()) {
+            for (StepDetails.PairedEmit paired : details.pairedEmits()) {
                 if (paired.withheld()) {
                     ids.add(paired.outputIndex(), paired.effectId());
                     withheldIds.add(paired.effectId());
@@ -54,7 +56,9 @@ public final class RecordedStep implements KeyView {
         }
     }
 
-    /** Returns the {@link ResumePoint#observedFields} of a step with {@code ops}, before they are applied to the key. */
+    /**
+     * Returns the {@link ResumePoint#observedFields} of a step with {@code ops}, before they are applied to the key.
+     */
     public static List<ResumePoint.ObservedField> listObservedFields(List<Op> ops, KeyView key, Limits limits) {
         Map<String, Value> observed = ops.contains(new Op.GetAll()) ? key.getAll(limits) : new TreeMap<>();
         for (Op op : ops) {

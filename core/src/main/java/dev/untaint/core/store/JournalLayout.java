@@ -102,10 +102,12 @@ public final class JournalLayout {
     }
 
     static void addStep(StreamRecord.Step step, Consumer<Mutation> sink) {
-        if (step.details().resumePoint() instanceof ResumePoint point) {
+        ResumePoint point = step.details().resumePoint();
+        if (point != null) {
             addResumePoint(step, point, sink);
         }
-        if (step.details().keyedRun() instanceof KeyedRun run) {
+        KeyedRun run = step.details().keyedRun();
+        if (run != null) {
             addEffects(step, run, sink);
         }
     }

@@ -93,7 +93,8 @@ final class HttpExchange<T> {
         if (!sent) {
             return restoreResult(thread, event);
         }
-        if (findFailure() instanceof RuntimeException failure) {
+        RuntimeException failure = findFailure();
+        if (failure != null) {
             throw failure;
         }
         return response.resultNow();

@@ -36,7 +36,8 @@ final class IdempotencyInvariant implements Invariant {
         Map<TraceId, String> keysByTrace = new HashMap<>();
         Map<String, ClientRequest> acknowledged = new HashMap<>();
         for (ClientRequest request : run.requests()) {
-            if (request.getIdempotencyKey() instanceof String key) {
+            String key = request.getIdempotencyKey();
+            if (key != null) {
                 keysByTrace.put(request.getTraceId(), key);
                 ClientRequest other = request.isAcknowledged() ? acknowledged.put(key, request) : null;
                 if (other != null
@@ -50,7 +51,8 @@ final class IdempotencyInvariant implements Invariant {
         // A run and its descendants have the trace id of the attempt that started it.
         Map<String, Map<TraceId, List<DurableRecord>>> runsByKey = new TreeMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            if (step.request().rerun() == null && keysByTrace.get(step.request().traceId()) instanceof String key) {
+            String key = keysByTrace.get(step.request().traceId());
+            if (key != null && step.request().rerun() == null) {
                 runsByKey
                         .computeIfAbsent(key, _ -> new LinkedHashMap<>())
                         .computeIfAbsent(step.request().traceId(), _ -> new ArrayList<>())

@@ -1,7 +1,6 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.shard.key.KeyState;
@@ -113,8 +112,8 @@ final class ActiveStep implements StepSink {
             return guard.allowsEmit(emit)
                     ? null
                     : new StepDetails.PairedEmit(idCount - 1, emit.effectId(), true, false);
-        } else if (pairing == null && call.keyedRun instanceof KeyedRun run && run.followsAbortedRun()) {
-            pairing = new EmitPairing(context.store, run, call.key);
+        } else if (pairing == null && call.keyedRun != null && call.keyedRun.followsAbortedRun()) {
+            pairing = new EmitPairing(context.store, call.keyedRun, call.key);
         }
         return pairing == null ? null : pairing.pairEmit(emit, idCount - 1);
     }

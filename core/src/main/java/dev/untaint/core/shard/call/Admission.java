@@ -111,7 +111,11 @@ public final class Admission {
         if (contention.findReservation(key) == null) {
             parts.cache.updateSize(key);
         }
-        while (!key.locked && contention.pollWaiter(key) instanceof Call waiter) {
+        while (!key.locked) {
+            Call waiter = contention.pollWaiter(key);
+            if (waiter == null) {
+                return;
+            }
             retryStep(waiter);
         }
     }
@@ -143,9 +147,7 @@ public final class Admission {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "an administrator has contained the principal");
         } else if (call.childDueMillis != 0 && call.stepCount == 0 && parts.effects.holds.holdsChild(call.request)) {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
-        } else if (call.attempt instanceof Attempt attempt
-                && !attempt.loaded
-                && !parts.resumption.loadJournal(call, attempt)) {
+        } else if (call.attempt != null && !call.attempt.loaded && !parts.resumption.loadJournal(call, call.attempt)) {
             parked.add(call);
         } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands())) {
             parts.holds.beginHold(call, nowMillis);
@@ -179,10 +181,11 @@ public final class Admission {
     }
 
     private void startStep(Call call, long nowMillis) {
-        if (call.attempt instanceof Attempt attempt && attempt.entry instanceof CallJournal.Entry entry) {
+        Attempt attempt = call.attempt;
+        if (attempt != null && attempt.entry != null) {
             parts.holds.endHold(call);
-            parts.resumption.resume(call, attempt, entry);
-        } else if (call.attempt instanceof Attempt attempt && !parts.resumption.canPairEmits(call, attempt)) {
+            parts.resumption.resume(call, attempt, attempt.entry);
+        } else if (attempt != null && !parts.resumption.canPairEmits(call, attempt)) {
             parts.holds.endHold(call); // The repair, for which this call waits, starts its work after the held calls.
             parked.add(call);
         } else {
@@ -238,7 +241,8 @@ public final class Admission {
                 return false;
             }
             call.request = new RequestInfo(id, Ids.NONE, call.request.principal(), call.request.traceId());
-            if (call.attempt instanceof Attempt attempt) {
+            Attempt attempt = call.attempt;
+            if (attempt != null) {
                 call.keyedRun = new KeyedRun(attempt.abortedRunId == Ids.NONE ? id : attempt.abortedRunId, id);
             }
         }

@@ -74,7 +74,9 @@ final class CallJournal {
         return value == null ? null : new Entry(StoredCall.CODEC.decode(value), 0);
     }
 
-    /** Returns the root call of the newest command with the idempotency key of {@code client}, unless it has expired. */
+    /**
+     * Returns the root call of the newest command with the idempotency key of {@code client}, unless it has expired.
+     */
     @Nullable Entry findCommand(CallOwner.Client client) {
         long[] requestId = {unstoredRequestIds.getOrDefault(new KeyDigest(client), Ids.NONE)};
         if (requestId[0] == Ids.NONE) {

@@ -343,7 +343,8 @@ public final class CallRunner {
             step.executor.close();
             parts.admission.releaseStep(step);
         }
-        if (call.attempt instanceof Attempt attempt) {
+        Attempt attempt = call.attempt;
+        if (attempt != null) {
             parts.resumption.onAttemptEnded(call, attempt);
         }
         releaseExecution(call);

@@ -70,7 +70,8 @@ public final class GracefulStop {
     }
 
     private static boolean canLeaveToNextOwner(Call call, long nowMillis) {
-        return call.attempt instanceof Attempt attempt
+        Attempt attempt = call.attempt;
+        return attempt != null
                 && !(attempt.owner instanceof CallOwner.Client)
                 && !isInExchange(call)
                 && (call.stepCount == 0 || nowMillis - attempt.lastStepMillis >= RESUMABLE_GRACE_MILLIS);

@@ -91,7 +91,8 @@ public final class IncomingCalls {
         if (!call.callerConfirmed && !call.queryHandler) {
             unconfirmedCalls.put(new CallKey(senderNodeId, invoke.callId()), call);
         }
-        if (call.findHandlerError(context) instanceof String error) {
+        String error = call.findHandlerError(context);
+        if (error != null) {
             caller.respond(call, CallOutput.createFailure(Outcome.INVALID_REQUEST, error));
         } else if (parts.stop.refusesCall(call.request)) {
             caller.respond(
@@ -103,9 +104,9 @@ public final class IncomingCalls {
 
     Call createCall(Origin origin, CallMessage.Invoke invoke) {
         session.clock.observeTimestamp(invoke.timestamp());
+        HandlerInfo handler = context.code.findHandler(invoke.handler());
         // The caller's view decides: it sends its confirmation only if it expected a command handler.
-        boolean queryHandler = invoke.queryHandler()
-                || (context.code.findHandler(invoke.handler()) instanceof HandlerInfo handler && handler.query());
+        boolean queryHandler = invoke.queryHandler() || (handler != null && handler.query());
         Call call = new Call(
                 origin,
                 invoke.request(),

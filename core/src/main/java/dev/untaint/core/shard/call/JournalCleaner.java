@@ -23,9 +23,9 @@ import java.util.TreeMap;
  * Deletes a call from the {@link CallJournal} once its owner has durably ended, and so never repeats it. It asks the
  * owner's shard, which keeps no state for that. Owner thread only.
  *
- * <p>An earlier attempt may still be in transit. The answer has a timestamp that no such attempt exceeds, and the record
- * that deletes the call raises the <b>attempt watermark</b> to it. An attempt up to the watermark is deferred, so its
- * caller, if it still waits, repeats it with a later timestamp.
+ * <p>An earlier attempt may still be in transit. The answer has a timestamp that no such attempt exceeds, and the
+ * record that deletes the call raises the <b>attempt watermark</b> to it. An attempt up to the watermark is deferred,
+ * so its caller, if it still waits, repeats it with a later timestamp.
  *
  * <p>Calls that have just ended are candidates in memory. A scan of the store finds those that a crash has left, and
  * those whose owners take long.
@@ -188,7 +188,8 @@ public final class JournalCleaner {
     }
 
     private void addEntryKeys(Deletion deletion, List<byte[]> keys) {
-        if (!(parts.journal.findCall(deletion.id) instanceof CallJournal.Entry entry)) {
+        CallJournal.Entry entry = parts.journal.findCall(deletion.id);
+        if (entry == null) {
             return;
         }
         // Only the shard that the record names may have a call deleted.

@@ -15,8 +15,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats each call of a resumable request until it has a reply. The callee's {@link CallJournal} makes that safe. A call
- * is sent again if the callee's shard has deferred it, or answers a poll without knowing it.
+ * Repeats each call of a resumable request until it has a reply. The callee's {@link CallJournal} makes that safe. A
+ * call is sent again if the callee's shard has deferred it, or answers a poll without knowing it.
  *
  * <p>A child request waits without a limit. A client's request waits for the timeout: then a call of a query handler
  * fails, and any other suspends its caller until the client repeats it. The calls in progress bound every collection.

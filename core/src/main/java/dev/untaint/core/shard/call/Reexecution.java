@@ -107,9 +107,11 @@ final class Reexecution {
         call.stepCount = recordCount;
         call.transcript.recordCount = recordCount;
         attempt.repeatedOutputs = outputs;
-        if (readRecord(recordCount - 1) instanceof StreamRecord.Step last) {
+        StreamRecord.Step last = readRecord(recordCount - 1);
+        if (last != null) {
             call.transcript.stepIndex = last.details().stepIndex();
-            if (readRecord(0) instanceof StreamRecord.Step first) {
+            StreamRecord.Step first = readRecord(0);
+            if (first != null) {
                 runStep(new Step(first, 0, List.of()));
             }
         }
@@ -141,8 +143,11 @@ final class Reexecution {
             continueAfter(step, result, step.record, step.suspensionIndex);
         } else if (++recordIndex == recordCount) {
             finish(step, result);
-        } else if (readRecord(recordIndex) instanceof StreamRecord.Step next) {
-            continueAfter(step, result, next, 0);
+        } else {
+            StreamRecord.Step next = readRecord(recordIndex);
+            if (next != null) {
+                continueAfter(step, result, next, 0);
+            }
         }
     }
 

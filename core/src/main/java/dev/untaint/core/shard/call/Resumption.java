@@ -6,7 +6,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -23,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides what an attempt of a resumable call does, from the {@link CallJournal}: it starts the call, continues it, or
- * gets its recorded output. Attempts of one call run one after another. Each passes {@link Admission} first, so a lease,
- * a split, a containment and a repair apply to it as to any step. Owner thread only.
+ * gets its recorded output. Attempts of one call run one after another. Each passes {@link Admission} first, so a
+ * lease, a split, a containment and a repair apply to it as to any step. Owner thread only.
  */
 final class Resumption {
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
@@ -147,11 +146,12 @@ final class Resumption {
         call.callCount = stored.callCount();
         call.outputSourceCount = stored.mayHaveOutputs() ? 1 : 0;
         call.readPosition = entry.position();
+        String error = call.findHandlerError(context);
         if (stored.output() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
             context.count(Counter.CALLS_DEDUPLICATED);
             call.enterState(Call.State.WAITING);
             parts.runner.finish(call, new CallOutput(outcome, body));
-        } else if (call.findHandlerError(context) instanceof String error) {
+        } else if (error != null) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, error);
         } else {
             context.count(Counter.CALLS_RESUMED);
@@ -164,15 +164,14 @@ final class Resumption {
      * call now runs it anew.
      */
     boolean restartIfAborted(Call call, boolean undone) {
-        if (!(call.attempt instanceof Attempt attempt
-                && attempt.ownRequest instanceof RequestInfo request
-                && attempt.entry instanceof CallJournal.Entry entry)) {
+        Attempt attempt = call.attempt;
+        if (attempt == null || attempt.ownRequest == null || attempt.entry == null) {
             return false;
         }
-        if (undone && entry.call().output() == null) {
+        if (undone && attempt.entry.call().output() == null) {
             attempt.abortedRunId = Objects.requireNonNull(call.keyedRun).firstRequestId();
             attempt.entry = null;
-            call.request = request;
+            call.request = attempt.ownRequest;
             call.epoch = Call.NO_EPOCH;
             call.keyedRun = null;
             return true;
@@ -206,7 +205,8 @@ final class Resumption {
 
     /** Ends a waiting call with a last step whose outcome is unknown, so that its request is listed. */
     void stop(Call call, String reason) {
-        if (!call.hasEnded() && call.attempt instanceof Attempt attempt) {
+        Attempt attempt = call.attempt;
+        if (!call.hasEnded() && attempt != null) {
             if (call.isRoot()) {
                 LOG.error(
                         "request {} is interrupted: {}",

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits a step that has ended: its record, its writes in the cache, and its sends and emits in the outboxes. */
 final class StepRecorder {
     /** An append has this much capacity beside the largest step and its input. */
-    private static final int MIN_DETAILS_BYTES = 256 << 10;
+    private static final long MIN_DETAILS_BYTES = 256 << 10;
     /** The most that a step records only for a replay. */
     private static final int MAX_OPTIONAL_DETAILS_BYTES = 4 << 20;
 
@@ -118,7 +118,8 @@ final class StepRecorder {
             call.markerPosition = position;
             call.writePosition = position;
         }
-        if (details.resumePoint() instanceof ResumePoint point) {
+        ResumePoint point = details.resumePoint();
+        if (point != null) {
             parts.journal.add(record, point, position);
         }
         if (call.keyedRun != null && !details.pairedEmits().isEmpty()) {

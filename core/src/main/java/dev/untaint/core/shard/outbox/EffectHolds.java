@@ -6,7 +6,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
-import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.StoredEffect;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -45,7 +44,6 @@ public final class EffectHolds {
      */
     private record Item(long requestId, boolean own, boolean wasHeld, long startMillis, LongConsumer release) {}
 
-    private final SessionScope session;
     private final ShardContext context;
     private final OutboxHost host;
     private final Effects effects;
@@ -69,10 +67,9 @@ public final class EffectHolds {
     private long checkMillis;
     private long resendMillis;
 
-    EffectHolds(SessionScope session, ShardContext context, OutboxHost host, Effects effects) {
+    EffectHolds(ShardContext context, OutboxHost host, Effects effects) {
         this.host = host;
         this.effects = effects;
-        this.session = session;
         this.context = context;
         ends = new RequestEndTracker(session, context);
     }

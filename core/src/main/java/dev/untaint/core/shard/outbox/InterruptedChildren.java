@@ -21,7 +21,8 @@ import java.util.List;
 
 /**
  * Lists the child requests that this shard has sent, and its commands with an idempotency key, that need attention. One
- * that cannot be resumed stays in the store until an administrator dismisses it. Those that wait are in the {@link Outbox}.
+ * that cannot be resumed stays in the store until an administrator dismisses it. Those that wait are in the {@link
+ * Outbox}.
  */
 public final class InterruptedChildren {
     private static final int MAX_LISTED_WAITING_CHILDREN = 1_000;
@@ -103,11 +104,7 @@ public final class InterruptedChildren {
         LongOpenHashSet childIds = new LongOpenHashSet(order.childIds());
         dismissingIds.addAll(childIds);
         session.storeWriter.submit(
-                () -> childIds.longStream()
-                        .filter(id -> context.store.get(Table.INTERRUPTED.createKey(id)) instanceof byte[] value
-                                && isOwn(InterruptedRequest.decode(value), context.topology))
-                        .toArray(),
-                session.guard(listedIds -> {
+                () -> childIds.longStream().filter(this::isListed).toArray(), session.guard(listedIds -> {
                     count -= listedIds.length;
                     session.stream.awaitDurable(
                             session.stream.append(new StreamRecord.InterruptionsDismissed(listedIds)), () -> {
@@ -118,6 +115,11 @@ public final class InterruptedChildren {
                                                 order.inspectionId(), listedIds.length));
                             });
                 }));
+    }
+
+    private boolean isListed(long requestId) {
+        byte[] value = context.store.get(Table.INTERRUPTED.createKey(requestId));
+        return value != null && isOwn(InterruptedRequest.decode(value), context.topology);
     }
 
     private List<WaitingChild> listWaitingChildren() {
@@ -152,8 +154,8 @@ public final class InterruptedChildren {
         if (request.parentId() != Ids.NONE) {
             return Ids.getShardId(request.id()) == context.info.id();
         }
-        return topology.findOwner(request.service(), request.key()) instanceof ShardInfo owner
-                && owner.id() == context.info.id();
+        ShardInfo owner = topology.findOwner(request.service(), request.key());
+        return owner != null && owner.id() == context.info.id();
     }
 
     private void send(int nodeId, InspectionMessage message) {

@@ -112,6 +112,7 @@ public abstract class SessionScope {
 
     /** Returns whether the stream has all records of the last activated repair. */
     public boolean isRepairFinished() {
-        return createSummary() instanceof StreamSummary summary && summary.finishedEpoch() == summary.epoch();
+        StreamSummary summary = createSummary();
+        return summary != null && summary.finishedEpoch() == summary.epoch();
     }
 }
