@@ -145,6 +145,7 @@ public final class Simulation {
                         Stream.of("a containment or a resubmission").filter(_ -> responder.hasWork()),
                         Stream.of("a call in transit")
                                 .filter(_ -> cluster.getNetwork().hasCallsInTransit()),
+                        Stream.of("a repetition of a command").filter(_ -> clients.hasScheduledRepetitions()),
                         Stream.of("a layout change").filter(_ -> durableState.hasTransfer()),
                         durableState.getRepairs().stream().filter(Simulation::isUnfinished),
                         clients.getRequests().stream().filter(ClientRequest::isPending),

@@ -44,7 +44,7 @@ class ResumptionScheduleTest {
     private Scenario scenario = new Scenario();
     private ServiceKey root = A;
 
-    private enum Kind {
+    enum Kind {
         CHILD,
         KEYED_COMMAND
     }
@@ -174,6 +174,28 @@ class ResumptionScheduleTest {
         assertThat(scenario.getSimulation().getSink().getDeliveries())
                 .extracting(EffectSink.Delivery::isCompensation)
                 .containsExactly(false, false, false, false, true, false);
+    }
+
+    @Test
+    void forwardedCommandThatMayHaveRunIsNeverReportedAsRefused() {
+        startWithStandbys();
+        ShardNode owner = scenario.getShard(A);
+        ShardNode sibling = scenario.getCluster().getShardNodes(A.service()).stream()
+                .filter(node -> !node.equals(owner))
+                .findFirst()
+                .orElseThrow();
+        ClientRequest request = scenario.getSimulation()
+                .getClients()
+                .submit(sibling.getNewestInstance(), USER, createTransfer(), "key");
+        scenario.runFor(500);
+        Responder responder = scenario.getSimulation().getResponder();
+        responder.containPrincipal(USER, () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce(USER));
+
+        owner.getProcess().crash();
+
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        assertThat(request.getResponse().output().getMessage()).contains("contained");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.untaint.core.record;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a step of a resumable call records, so that the call can continue after it without the history.
@@ -20,6 +21,10 @@ public record ResumePoint(
         List<ObservedField> observedFields) {
     /** The most records of one resumable call. Its last one deletes all others from the store in one write. */
     public static final int MAX_RECORD_COUNT = 100_000;
+
+    public ResumePoint {
+        Objects.checkIndex(recordIndex, MAX_RECORD_COUNT);
+    }
 
     public record ObservedField(String field, Value value) {}
 }

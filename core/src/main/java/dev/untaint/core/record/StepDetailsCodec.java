@@ -18,7 +18,7 @@ import java.util.List;
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
  * resume point: 8 * record index + 4 if it may have outputs + the owner's tag, owner, call count,
- *               and except in the last step: suspension digest (4 bytes), observed fields
+ *               then suspension digest (4 bytes) and observed fields, or padding in the last step
  * </pre>
  */
 final class StepDetailsCodec {
@@ -37,6 +37,7 @@ final class StepDetailsCodec {
     private static final int CALLER = 1;
     private static final int CLIENT = 2;
     private static final int MAY_HAVE_OUTPUTS = 4;
+    private static final int MAX_UNPADDED_INDEX = 16;
 
     private static final Suspension.Kind[] KINDS = Suspension.Kind.values();
     private static final Codec<Outcome> OUTCOME_CODEC = Codecs.get(Outcome.class);
@@ -179,6 +180,9 @@ final class StepDetailsCodec {
         if (!last) {
             writer.writeFixed(point.suspensionDigest(), Integer.BYTES);
             FIELDS_CODEC.write(writer, point.observedFields());
+        } else {
+            byte[] padding = new byte[getPaddingBytes(point.recordIndex())];
+            writer.writeRaw(padding, 0, padding.length);
         }
     }
 
@@ -194,13 +198,23 @@ final class StepDetailsCodec {
             case CLIENT -> new CallOwner.Client(reader.readFixedLong(), reader.readFixedLong(), reader.readFixedLong());
             default -> throw new MalformedDataException("a call has the unknown kind of owner " + (header & 3));
         };
+        int recordIndex = (int) (header >>> 3);
+        int callCount = (int) reader.readUnsigned();
+        if (last) {
+            reader.readRaw(getPaddingBytes(recordIndex));
+        }
         return new ResumePoint(
                 owner,
-                (int) (header >>> 3),
-                (int) reader.readUnsigned(),
+                recordIndex,
+                callCount,
                 (header & MAY_HAVE_OUTPUTS) != 0,
                 last ? 0 : readDigest(reader),
                 last ? List.of() : FIELDS_CODEC.read(reader));
+    }
+
+    /** The last step deletes its call's earlier records from a store, so a short record must not name many. */
+    private static int getPaddingBytes(int recordIndex) {
+        return Math.max(0, recordIndex - MAX_UNPADDED_INDEX);
     }
 
     private static int readDigest(ByteReader reader) {

@@ -22,11 +22,20 @@ public final class ForwardedRequest extends PendingReplies.Entry {
     public static void deliverReply(PendingReplies pendingReplies, CallMessage.ForwardReply reply) {
         if (pendingReplies.remove(reply.callId()) instanceof ForwardedRequest entry) {
             entry.onResponse.accept(new IngressResponse(
-                    new CallOutput(reply.outcome(), reply.body()),
+                    new CallOutput(entry.convertOutcome(reply.outcome()), reply.body()),
                     reply.requestId(),
                     reply.epoch(),
                     reply.underRepair()));
         }
+    }
+
+    /** A refusal promises that the client's request has written nothing, which a lost attempt may have done. */
+    private Outcome convertOutcome(Outcome outcome) {
+        return switch (outcome) {
+            case OVERLOADED, UNAVAILABLE, PRINCIPAL_CONTAINED ->
+                hasLostCommandAttempt() ? Outcome.OUTCOME_UNKNOWN : outcome;
+            default -> outcome;
+        };
     }
 
     @Override

@@ -53,7 +53,7 @@ class StepFormatTest {
                         new byte[200],
                         List.of(),
                         null,
-                        new ResumePoint(new CallOwner.Client(-1, 2, 3), 4, 0, false, 0, List.of())),
+                        new ResumePoint(new CallOwner.Client(-1, 2, 3), 40, 0, false, 0, List.of())),
                 new StepDetails(
                         0,
                         null,

@@ -15,6 +15,7 @@ public final class Clients {
     private final EventQueue events;
     private final CallRegistry registry;
     private final List<ClientRequest> requests = new ArrayList<>();
+    private int scheduledCount;
 
     public Clients(EventQueue events, CallRegistry registry) {
         this.events = events;
@@ -49,6 +50,19 @@ public final class Clients {
                             events.log(() -> "response to " + request);
                         }));
         return request;
+    }
+
+    /** Runs {@code repetition} later. Until then, the run has not converged. */
+    void scheduleRepetition(long delayMicros, Runnable repetition) {
+        scheduledCount++;
+        events.schedule(delayMicros, () -> {
+            scheduledCount--;
+            repetition.run();
+        });
+    }
+
+    public boolean hasScheduledRepetitions() {
+        return scheduledCount > 0;
     }
 
     public List<ClientRequest> getRequests() {

@@ -111,7 +111,7 @@ public final class RandomWorkload {
             long delayMicros = events.drawBoolean(0.5)
                     ? events.drawMicros(0.1, 1_000)
                     : events.getRandom().nextLong(PROBE_MICROS);
-            events.schedule(delayMicros, () -> submitAttempt(principal, program, key));
+            clients.scheduleRepetition(delayMicros, () -> submitAttempt(principal, program, key));
             endMicros = Math.max(endMicros, events.getMicros() + delayMicros);
         }
     }

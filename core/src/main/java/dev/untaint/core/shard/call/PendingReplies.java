@@ -70,6 +70,11 @@ public final class PendingReplies {
             return command && (!held || lostAttemptCount > 0);
         }
 
+        /** Returns whether an attempt of a command may have run before the one that is answered. */
+        protected boolean hasLostCommandAttempt() {
+            return command && lostAttemptCount > 0;
+        }
+
         /** Returns whether only a confirmation is missing. Such an entry is never sent again. */
         protected boolean hasReply() {
             return false;

@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.StoredEffect;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -67,7 +68,7 @@ public final class EffectHolds {
     private long checkMillis;
     private long resendMillis;
 
-    EffectHolds(ShardContext context, OutboxHost host, Effects effects) {
+    EffectHolds(SessionScope session, ShardContext context, OutboxHost host, Effects effects) {
         this.host = host;
         this.effects = effects;
         this.context = context;

@@ -81,7 +81,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         this.host = host;
         this.session = session;
         this.context = context;
-        holds = new EffectHolds(context, host, this);
+        holds = new EffectHolds(session, context, host, this);
         queues = new DueQueueGroup<>(session, context, this);
         waiting = queues.createQueue();
         unchecked = queues.createQueue();
