@@ -27,6 +27,8 @@ final class ChunkCursor {
     private static final int OP_COUNT_SHIFT = 5;
     private static final int LONG_OP_COUNT = 7;
 
+    /** The encoded chunk, which starts its array. */
+    final ByteSlice content = new ByteSlice();
     /** The current event. */
     final FieldEvent event = new FieldEvent();
     /** The name of the events of the last summary. */
@@ -36,7 +38,6 @@ final class ChunkCursor {
 
     private final ByteReader reader = new ByteReader(new byte[0]);
     private final RecordView view = new RecordView();
-    private int startPosition;
     private int flags;
 
     /** Appends {@code event}, and copies its numbers to {@code previous}. */
@@ -81,15 +82,15 @@ final class ChunkCursor {
         event.position = 0;
     }
 
-    void reset(byte[] bytes, int offset, int length) {
-        reader.reset(bytes, offset, length);
-        startPosition = offset;
+    void reset(byte[] bytes, int length) {
+        content.wrap(bytes, 0, length);
+        reader.reset(bytes, 0, length);
         clearNumbers(event);
     }
 
     /** Moves before the first event, where the offset is negative. */
     void rewind() {
-        reader.seek(startPosition);
+        reader.seek(0);
         clearNumbers(event);
     }
 

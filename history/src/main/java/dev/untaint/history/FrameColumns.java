@@ -20,6 +20,8 @@ final class FrameColumns implements Columns.Input {
     /** Larger rows are not copied into the write column, because every merge would rewrite them. */
     private static final int MAX_ROW_BYTES = 2 << 10;
 
+    private static final int TOUCHED_ENTRY_COUNT = 64;
+
     // The columns of a record.
     private static final int OFFSET = 0;
     private static final int REQUEST_ID = 1;
@@ -43,12 +45,13 @@ final class FrameColumns implements Columns.Input {
             indexes.add(pack(recordIndex, payloadIndex));
         }
 
-        /** Returns the number of entries. */
-        int sortByKey() {
+        void sortByKey() {
             RadixSort.sortByKey(keys.elements(), indexes.elements(), 0, keys.size());
-            return keys.size();
         }
     }
+
+    /** The sum of what was loaded as a prefetch. Storing it keeps the compiler from removing the loads. */
+    long touchedSum;
 
     private final byte[] frames;
     private final LongArrayList records = new LongArrayList();
@@ -79,14 +82,17 @@ final class FrameColumns implements Columns.Input {
                 addRecord(record, Terms.ofKey(serviceHashes.applyAsLong(event.streamId), record.getKey()));
             }
         }
+        events.sortByKey();
+        rows.forEach(Entries::sortByKey);
     }
 
     @Override
     public void writeEvents(TimelineWriter writer) throws IOException {
-        int count = events.sortByKey();
+        int count = events.keys.size();
         ByteReader payload = new ByteReader(payloads.getArray());
         long[] columns = records.elements();
         for (int index = 0; index < count; index++) {
+            touchEntries(events, index);
             int base = getHigh(events.indexes.getLong(index));
             payload.seek((int) events.indexes.getLong(index));
             event.offset = columns[base + OFFSET];
@@ -108,11 +114,12 @@ final class FrameColumns implements Columns.Input {
     @Override
     public void writeRows(StepColumn column, WriteColumnWriter writer) throws IOException {
         Entries entries = rows.get(column.ordinal());
-        int count = entries.sortByKey();
+        int count = entries.keys.size();
         ByteReader payload = new ByteReader(payloads.getArray());
         long[] columns = records.elements();
         WriteRow row = new WriteRow();
         for (int index = 0; index < count; index++) {
+            touchEntries(entries, index);
             int base = getHigh(entries.indexes.getLong(index));
             payload.seek((int) entries.indexes.getLong(index));
             row.offset = columns[base + OFFSET];
@@ -123,6 +130,26 @@ final class FrameColumns implements Columns.Input {
             row.values.read(payload);
             writer.addRow(row);
         }
+    }
+
+    /** Loads the cache lines of a batch of entries at its start. The loops are short, so that their misses overlap. */
+    private void touchEntries(Entries entries, int fromIndex) {
+        if (fromIndex % TOUCHED_ENTRY_COUNT != 0) {
+            return;
+        }
+        int toIndex = Math.min(entries.keys.size(), fromIndex + TOUCHED_ENTRY_COUNT);
+        long[] indexes = entries.indexes.elements();
+        long[] columns = records.elements();
+        byte[] payloadBytes = payloads.getArray();
+        long sum = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
+            int base = getHigh(indexes[index]);
+            sum += columns[base + OFFSET] + columns[base + FLAGS] + payloadBytes[(int) indexes[index]];
+        }
+        for (int index = fromIndex; index < toIndex; index++) {
+            sum += frames[getHigh(columns[getHigh(indexes[index]) + KEY_RANGE])];
+        }
+        touchedSum += sum;
     }
 
     private void addRecord(RecordView record, long keyTerm) {

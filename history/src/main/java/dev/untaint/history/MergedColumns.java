@@ -37,7 +37,11 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
         }
         while (count > 0) {
             int smallest = MergingCursor.findSmallest(keys, count);
-            scans[smallest].writeCurrent();
+            boolean isLast = true;
+            for (int index = smallest + 1; index < count; index++) {
+                isLast &= keys[index] != keys[smallest];
+            }
+            scans[smallest].writeCurrent(isLast);
             if (scans[smallest].next()) {
                 keys[smallest] = scans[smallest].getKey();
             } else {
@@ -54,7 +58,8 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
 
         long getKey();
 
-        void writeCurrent() throws IOException;
+        /** {@code isLast} tells that no later run has the key. */
+        void writeCurrent(boolean isLast) throws IOException;
     }
 
     private static final class TimelineScan implements Scan {
@@ -92,12 +97,8 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
         }
 
         @Override
-        public void writeCurrent() throws IOException {
-            do {
-                while (cursor.chunk.next()) {
-                    writer.addEvent(cursor.getTerm(), cursor.chunk.event);
-                }
-            } while (cursor.nextChunk(0));
+        public void writeCurrent(boolean isLast) throws IOException {
+            writer.addTimeline(cursor, isLast);
         }
     }
 
@@ -135,7 +136,7 @@ record MergedColumns(List<Columns> inputs) implements Columns.Input {
         }
 
         @Override
-        public void writeCurrent() throws IOException {
+        public void writeCurrent(boolean isLast) throws IOException {
             writer.addRow(Objects.requireNonNull(rows).completeRow());
         }
     }

@@ -69,7 +69,7 @@ final class TimelineCursor {
             key.read(body);
             field.read(body);
         }
-        chunk.reset(body.getArray(), 0, isTree ? 0 : length);
+        chunk.reset(body.getArray(), isTree ? 0 : length);
         rootPosition = body.getPosition();
         depth = 0;
         file = source;
@@ -114,7 +114,7 @@ final class TimelineCursor {
         file = null;
         NodeCursor child = path.get(depth);
         if (child.height == 0) {
-            chunk.reset(chunkBuffer.load(source, child.position, child.length).getArray(), 0, child.length);
+            chunk.reset(chunkBuffer.load(source, child.position, child.length).getArray(), child.length);
         } else {
             if (++depth == path.size()) {
                 path.add(new NodeCursor());

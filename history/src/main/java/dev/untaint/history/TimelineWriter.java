@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * timeline is one chunk within its entry, and a long one is a tree of chunks.
  */
 final class TimelineWriter {
-    static final int MAX_INLINE_EVENTS = 32;
+    /** A merge joins smaller chunks with their neighbours. */
+    private static final int MIN_COPIED_CHUNK_BYTES = 384;
 
+    private static final int MAX_INLINE_EVENTS = 32;
     private static final int MAX_CHUNK_EVENTS = 64;
     private static final int FULL_CHUNK_BYTES = 2 << 10;
     private static final int FULL_PARTITION_BYTES = 1 << 20;
@@ -51,11 +53,8 @@ final class TimelineWriter {
     }
 
     void addEvent(long eventTerm, FieldEvent event) throws IOException {
-        if (eventTerm != term) {
-            finishEntry();
-            term = eventTerm;
-            lastWriteOffset = HistoryReader.NONE;
-        } else if (chunkEventCount == MAX_CHUNK_EVENTS || chunk.size() >= FULL_CHUNK_BYTES) {
+        startEntry(eventTerm);
+        if (chunkEventCount == MAX_CHUNK_EVENTS || chunk.size() >= FULL_CHUNK_BYTES) {
             writeChunk();
         }
         if (chunkEventCount++ == 0) {
@@ -63,10 +62,34 @@ final class TimelineWriter {
         }
         boolean hasName = chunkEventCount == 1 || !previousName.matches(event.key, event.field);
         if (hasName) {
-            previousName.copyFrom(event);
+            previousName.copyFrom(event.key, event.field);
         }
         lastWriteOffset = event.writesField ? event.offset : lastWriteOffset;
         ChunkCursor.writeEvent(chunk, event, previous, hasName);
+    }
+
+    /**
+     * Adds the events of a timeline of another run. It copies what it can without decoding.
+     *
+     * @param isLast whether no later call has the same term
+     */
+    void addTimeline(TimelineCursor source, boolean isLast) throws IOException {
+        boolean isFirst = source.getTerm() != term;
+        startEntry(source.getTerm());
+        if (!source.isTree() && isFirst && isLast) {
+            addEntry(source.chunk.content.getArray(), source.chunk.content.getLength(), false);
+            return;
+        }
+        addEvents(source.chunk);
+        for (NodeCursor child; (child = source.nextChild()) != null; ) {
+            if (source.enterChild()) {
+                if (child.length >= MIN_COPIED_CHUNK_BYTES) {
+                    copyChunk(source, child);
+                } else {
+                    addEvents(source.chunk);
+                }
+            }
+        }
     }
 
     List<TimelinePartition> finish() throws IOException {
@@ -77,19 +100,51 @@ final class TimelineWriter {
         return partitions;
     }
 
+    private void startEntry(long newTerm) throws IOException {
+        if (newTerm != term) {
+            finishEntry();
+            term = newTerm;
+            lastWriteOffset = HistoryReader.NONE;
+        }
+    }
+
+    private void addEvents(ChunkCursor source) throws IOException {
+        while (source.next()) {
+            addEvent(term, source.event);
+        }
+    }
+
+    private void copyChunk(TimelineCursor source, NodeCursor child) throws IOException {
+        writeChunk();
+        if (children.isEmpty()) {
+            entryName.copyFrom(source.key, source.field);
+        }
+        lastWriteOffset = Math.max(lastWriteOffset, child.lastWriteOffset);
+        boolean hasSummary = child.hasSummary() && entryName.matches(source.key, source.field);
+        addChunk(source.chunk.content, child.firstOffset, child.lastOffset, hasSummary ? child.readSummary() : null);
+    }
+
     private void writeChunk() throws IOException {
-        chunkCursor.reset(chunk.getArray(), 0, chunk.size());
+        if (chunkEventCount == 0) {
+            return;
+        }
+        chunkCursor.reset(chunk.getArray(), chunk.size());
         if (children.isEmpty() && chunkCursor.next()) {
-            entryName.copyFrom(chunkCursor.event);
+            entryName.copyFrom(chunkCursor.event.key, chunkCursor.event.field);
         }
         CounterSummary summary = chunkCursor.summarize(0, Long.MAX_VALUE);
         if (summary != null && !entryName.matches(chunkCursor.summarizedKey, chunkCursor.summarizedField)) {
             summary = null;
         }
-        children.add(new NodeCursor.Child(
-                0, chunkFirstOffset, previous.offset, lastWriteOffset, output.getPosition(), chunk.size(), 0, summary));
-        output.write(chunk);
+        addChunk(chunkCursor.content, chunkFirstOffset, previous.offset, summary);
         clearChunk();
+    }
+
+    private void addChunk(ByteSlice content, long firstOffset, long lastOffset, @Nullable CounterSummary summary)
+            throws IOException {
+        children.add(new NodeCursor.Child(
+                0, firstOffset, lastOffset, lastWriteOffset, output.getPosition(), content.getLength(), 0, summary));
+        output.getWriter().writeRaw(content.getArray(), 0, content.getLength());
         while (children.size() >= NODE_CHILD_COUNT
                 && children.get(children.size() - NODE_CHILD_COUNT).height()
                         == children.getLast().height()) {
@@ -130,7 +185,7 @@ final class TimelineWriter {
     }
 
     private void finishEntry() throws IOException {
-        if (chunkEventCount == 0) {
+        if (chunkEventCount == 0 && children.isEmpty()) {
             return;
         }
         boolean isTree = !children.isEmpty() || chunkEventCount > MAX_INLINE_EVENTS;
@@ -143,12 +198,16 @@ final class TimelineWriter {
             children.clear();
         }
         ByteWriter body = isTree ? node : chunk;
+        addEntry(body.getArray(), body.size(), isTree);
+        clearChunk();
+    }
+
+    private void addEntry(byte[] body, int length, boolean isTree) throws IOException {
         terms.add(term);
         entryPositions.add(entries.size());
         entries.writeFixed(term, TimelinePartition.TERM_BYTES);
-        entries.writeUnsigned(2L * body.size() + (isTree ? 1 : 0));
-        entries.writeRaw(body.getArray(), 0, body.size());
-        clearChunk();
+        entries.writeUnsigned(2L * length + (isTree ? 1 : 0));
+        entries.writeRaw(body, 0, length);
         if (entries.size() >= FULL_PARTITION_BYTES) {
             writePartition();
         }
@@ -194,12 +253,12 @@ final class TimelineWriter {
 
         private final ByteWriter bytes = new ByteWriter();
 
-        void copyFrom(FieldEvent event) {
+        void copyFrom(ByteSlice newKey, ByteSlice newField) {
             bytes.clear();
-            bytes.writeRaw(event.key.getArray(), event.key.getOffset(), event.key.getLength());
-            bytes.writeRaw(event.field.getArray(), event.field.getOffset(), event.field.getLength());
-            key.wrap(bytes.getArray(), 0, event.key.getLength());
-            field.wrap(bytes.getArray(), event.key.getLength(), event.field.getLength());
+            bytes.writeRaw(newKey.getArray(), newKey.getOffset(), newKey.getLength());
+            bytes.writeRaw(newField.getArray(), newField.getOffset(), newField.getLength());
+            key.wrap(bytes.getArray(), 0, newKey.getLength());
+            field.wrap(bytes.getArray(), newKey.getLength(), newField.getLength());
         }
 
         boolean matches(ByteSlice otherKey, ByteSlice otherField) {

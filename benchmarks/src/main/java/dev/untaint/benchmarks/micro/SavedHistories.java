@@ -34,6 +34,8 @@ final class SavedHistories implements AutoCloseable {
 
     void save() throws IOException, InterruptedException {
         for (SegmentHistory history : histories) {
+            // Sealing the last memtable can make a merge due, which would otherwise run during every trace.
+            history.captureCheckpoint().writeTo(Files.createTempDirectory(workingDirectory, "checkpoint-"));
             history.waitUntilSettled();
         }
         for (int group = 0; group < histories.size(); group++) {
