@@ -3,7 +3,7 @@ package dev.untaint.history;
 import dev.untaint.core.history.CorruptHistoryException;
 import org.jspecify.annotations.Nullable;
 
-/** The frames of a range, in arrival order. Version 2 has {@link CompressedFrames}; the body of version 1 is the frames. */
+/** The frames of a range, in arrival order. Version 2 has {@link CompressedFrames}, and version 1 plain ones. */
 final class DataFile extends HistoryFile implements FrameSource {
     static final String EXTENSION = "data";
 

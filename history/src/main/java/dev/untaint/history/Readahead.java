@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>One table of a fixed size remembers the recent requests for all files. Races and collisions in it cost only time.
  *
  * <pre>
- * entry: | hash of the region and the period (26) | sequential | consecutive regions entered (5) | requested pages (32) |
+ * entry: | hash of region and period (26) | sequential | consecutive regions entered (5) | requested pages (32) |
  * </pre>
  */
 final class Readahead {

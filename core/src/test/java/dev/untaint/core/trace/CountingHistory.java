@@ -41,7 +41,7 @@ final class CountingHistory extends ForwardingHistory {
     @Override
     public HistoryReader createReader() {
         return new ForwardingReader(super.createReader()) {
-            /** Counts each id, and each step that it finds. */
+            // Counts each id, and each step that it finds.
             @Override
             public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
                 accessCount.addAndGet(requestIds.length);
@@ -52,7 +52,7 @@ final class CountingHistory extends ForwardingHistory {
                 return super.findSteps(column, requestIds, fromOffset, toOffset);
             }
 
-            /** Offers no summaries, so the bounds also hold for records that are not sealed. */
+            // Offers no summaries, so the bounds also hold for records that are not sealed.
             @Override
             public void summarizeField(
                     long term,

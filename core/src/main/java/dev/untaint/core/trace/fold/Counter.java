@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * threshold lies in between, no surviving step observes a difference, and the clean value at the end is the real one
  * minus all those deltas. Otherwise the field needs a {@code Timeline}.
  *
- * <p>The summary may be <b>widened</b>: it then starts before the first tainted write, where a stored summary does. That
+ * <p>The summary may be <b>widened</b>: it starts before the first tainted write, where a stored summary does. That
  * can only add values and thresholds, so if the check fails, it is repeated with an exact summary. Not thread-safe.
  */
 public final class Counter {
