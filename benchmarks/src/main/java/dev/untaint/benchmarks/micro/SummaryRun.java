@@ -35,13 +35,14 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Times the sections of a plan's summary after its trace, without HTTP. The shards respond at once, and have no rules. */
+/**
+ * Times the sections of a plan's summary after its trace, without HTTP. The shards respond at once, and have no rules.
+ * The groups run in turn, which gives the CPU time of the busiest.
+ */
 final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
     private interface Section {
         /** Returns the total of the section. */
@@ -71,13 +72,14 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
     private void measureSection(ReportPart part, Section section) throws Exception {
         long startBytes = IoCounters.readStorageBytes(ProcessHandle.current());
         Duration startCpu = ProcessTimes.getCpuTime();
-        long startNanos = System.nanoTime();
         Collection<byte[]> blocks = new ConcurrentLinkedQueue<>();
-        try (ExecutorService executor = Executors.newCachedThreadPool()) {
-            groups.stream()
-                    .map(group -> CompletableFuture.runAsync(() -> producePart(part, group, blocks), executor))
-                    .toList()
-                    .forEach(CompletableFuture::join);
+        long maxGroupMillis = 0;
+        for (GroupClosure group : groups) {
+            Duration groupStartCpu = ProcessTimes.getCpuTime();
+            producePart(part, group, blocks);
+            maxGroupMillis = Math.max(
+                    maxGroupMillis,
+                    ProcessTimes.getCpuTime().minus(groupStartCpu).toMillis());
         }
         long scannedNanos = System.nanoTime();
         long total = section.combineBlocks(sink -> {
@@ -87,10 +89,11 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
         });
         System.out.printf(
                 Locale.ROOT,
-                "  part=%s total=%d scan_seconds=%.2f combine_seconds=%.2f cpu_seconds=%.2f read_mb=%d sent_mb=%d%n",
+                "  part=%s total=%d max_group_cpu_seconds=%.2f combine_seconds=%.2f cpu_seconds=%.2f"
+                        + " read_mb=%d sent_mb=%d%n",
                 part,
                 total,
-                (scannedNanos - startNanos) / 1e9,
+                maxGroupMillis / 1e3,
                 (System.nanoTime() - scannedNanos) / 1e9,
                 ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3,
                 (IoCounters.readStorageBytes(ProcessHandle.current()) - startBytes) / 1_000_000,

@@ -4,6 +4,8 @@ import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -11,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 final class ReportPrinter {
 
     private static final int MAX_SAMPLE_ROWS = 20;
+    private static final Duration EXPOSED_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_VIOLATION_ROWS = 1_000;
 
     private final ConnectionOptions options;
@@ -56,13 +59,7 @@ final class ReportPrinter {
                 "marked_requests",
                 "writes");
         printGaps("the handlers and writes of some requests are missing", requests);
-        JsonNode exposed = admin.awaitSummarySection(id, "exposed");
-        options.getOut()
-                .printf(
-                        "%nQueries that were served a corrupted value: %s%,d%n",
-                        exposed.path("incomplete").asBoolean() ? "at least " : "",
-                        exposed.path("total").asLong());
-        printGaps("exposed queries may be missing", exposed);
+        printExposed(committed || refresh);
         options.getOut().flush();
         if (!committed && !readAsOf().equals(asOf)) {
             throw new IllegalArgumentException(
@@ -72,6 +69,26 @@ final class ReportPrinter {
         return requests.path("total").asLong();
     }
 
+    /** The count reads all query records, so a new plan does not wait long for it. */
+    private void printExposed(boolean waits) throws InterruptedException {
+        Instant deadline = Instant.now().plus(EXPOSED_TIMEOUT);
+        JsonNode exposed = waits
+                ? admin.awaitSummarySection(id, "exposed")
+                : admin.pollUntil(
+                                AdminClient.getRepairPath(id) + "/summary",
+                                summary -> summary.hasNonNull("exposed")
+                                        || Instant.now().isAfter(deadline))
+                        .path("exposed");
+        String count = exposed.isObject()
+                ? "%s%,d"
+                        .formatted(
+                                exposed.path("incomplete").asBoolean() ? "at least " : "",
+                                exposed.path("total").asLong())
+                : "still being counted; see " + options.formatCommand("repair preview", id);
+        options.getOut().printf("%nQueries that were served a corrupted value: %s%n", count);
+        printGaps("exposed queries may be missing", exposed);
+    }
+
     private String readAsOf() throws InterruptedException {
         return admin.get(AdminClient.getRepairPath(id) + "/summary")
                 .path("as_of")
@@ -79,7 +96,7 @@ final class ReportPrinter {
     }
 
     private void printGaps(String consequence, JsonNode section) {
-        if (section.path("incomplete").asBoolean()) {
+        if (section.path("incomplete").asBoolean(false)) {
             String reasons = section.path("incomplete_reasons")
                     .valueStream()
                     .map(JsonNode::asString)

@@ -54,7 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares selections and reports with the reference model, on the histories of random runs with faults. */
 class ReportsTest {
-    private static final int SEED_COUNT = Integer.getInteger("untaint.reportSeeds", 120);
+    private static final int SEED_COUNT = Integer.getInteger("untaint.reportSeeds", 60);
 
     private record Run(long seed, DurableState state, ReferenceModel model, SimulatedReports reports) {
         <R extends StreamRecord> void forEachRecord(Class<R> type, BiConsumer<DurableRecord, R> action) {

@@ -84,7 +84,7 @@ export function createReportView({ signal, path, repair }, render) {
         `The preview was computed again since you reviewed it, and now has ${formatQuantity(summary.requests?.total ?? 0, "request")} where it had ${formatCount(review.requestCount)}. `,
         createButton("Accept the new preview", () => acceptPreview(summary), { subject: `of ${summary.as_of}` }),
       ),
-    summary.ready &&
+    summary.requests !== null &&
       !summary.committed &&
       createToolbar(
         createButton("Refresh preview", refreshPreview),

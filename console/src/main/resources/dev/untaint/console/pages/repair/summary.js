@@ -107,6 +107,6 @@ export function renderSummaryTab(context) {
     requests && renderSpread(requests),
     changes && renderChangeCounts(changes, path),
     createColumns(requests && renderHandlers(requests, path), changes && renderTopFields(changes, path)),
-    !ready && createLoadingState("Computing the report…"),
+    !ready && createLoadingState(requests ? "Counting the exposed queries…" : "Computing the report…"),
   ]);
 }
