@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,11 +99,14 @@ public final class ChangeScan {
     }
 
     private void scanPlan() {
-        if (kinds.stream().anyMatch(kind -> kind != Kind.EFFECT)) {
+        Consumer<ScanTasks.Results<ClosurePreview.Effect>> effectWriter =
+                effects -> writeRows(effects, ChangeRows::addPlannedEffect);
+        if (!kinds.contains(Kind.EFFECT)) {
             ClosurePreview.visitKeys(scan, keys -> writeRows(keys, this::addPlannedKey));
-        }
-        if (kinds.contains(Kind.EFFECT)) {
-            ClosurePreview.visitEffects(scan, effects -> writeRows(effects, ChangeRows::addPlannedEffect));
+        } else if (kinds.size() == 1) {
+            ClosurePreview.visitEffects(scan, effectWriter);
+        } else {
+            ClosurePreview.visitAll(scan, effectWriter, keys -> writeRows(keys, this::addPlannedKey));
         }
     }
 

@@ -81,7 +81,8 @@ public final class ClosurePreview {
     public static void visitEffects(ClosureScan scan, Consumer<ScanTasks.Results<Effect>> visitor) {
         scan.tasks()
                 .forEachMemberBatch(
-                        scan.closure(), batch -> visitor.accept(action -> readEffects(scan, batch, action)));
+                        scan.closure(),
+                        batch -> visitor.accept(action -> scan.visitWritingSteps(batch, createEffectReader(action))));
     }
 
     /**
@@ -91,7 +92,21 @@ public final class ClosurePreview {
      * @throws MemoryBudgetException if the scan's memory has no room for the preview
      */
     public static void visitKeys(ClosureScan scan, Consumer<ScanTasks.Results<List<Field>>> visitor) {
-        WrittenFields fields = new WrittenFields(scan);
+        visitKeys(scan, new WrittenFields(scan), visitor);
+    }
+
+    /** Does the work of {@link #visitEffects} and of {@link #visitKeys}, with one scan of the members' writes. */
+    static void visitAll(
+            ClosureScan scan,
+            Consumer<ScanTasks.Results<Effect>> effectVisitor,
+            Consumer<ScanTasks.Results<List<Field>>> keyVisitor) {
+        var fields = new WrittenFields(
+                scan, task -> effectVisitor.accept(action -> task.loadSteps(createEffectReader(action))));
+        visitKeys(scan, fields, keyVisitor);
+    }
+
+    private static void visitKeys(
+            ClosureScan scan, WrittenFields fields, Consumer<ScanTasks.Results<List<Field>>> visitor) {
         ClosurePreview preview = new ClosurePreview(scan, fields);
         List<KeyRange> ranges = new ArrayList<>();
         for (FieldTable table : fields.tables) {
@@ -104,8 +119,8 @@ public final class ClosurePreview {
         scan.tasks().forEach(ranges, range -> visitor.accept(action -> preview.replayKeys(range, action)));
     }
 
-    private static void readEffects(ClosureScan scan, MemberBatch members, Consumer<Effect> action) {
-        scan.visitWritingSteps(members, (_, shard, step) -> {
+    private static ClosureScan.StepVisitor createEffectReader(Consumer<Effect> action) {
+        return (_, shard, step) -> {
             for (OpCursor op = step.rewindOps(); op.next(); ) {
                 if (op.getKind() == OpCursor.Kind.EMIT) {
                     Op.Emit emit = (Op.Emit) op.decode();
@@ -114,7 +129,7 @@ public final class ClosurePreview {
                     action.accept(new Effect(shard, effect));
                 }
             }
-        });
+        };
     }
 
     private void replayKeys(KeyRange range, Consumer<List<Field>> action) {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ public final class WrittenFields {
 
     /** Counters take at most this fraction of the free memory. Hot ones come early, and the others are folded. */
     private static final int COUNTER_MEMORY_DIVISOR = 8;
+
+    /** Loads the writing steps of some members, and shows each to {@code observer}. */
+    public interface Task {
+        void loadSteps(ClosureScan.StepVisitor observer);
+    }
 
     /** A key in one of the tables. */
     public record Key(FieldTable table, int row) {}
@@ -49,13 +55,21 @@ public final class WrittenFields {
 
     /** Throws {@link MemoryBudgetException} if the scan's memory has no room for the fields and the members. */
     public WrittenFields(ClosureScan scan) {
+        this(scan, task -> task.loadSteps((_, _, _) -> {}));
+    }
+
+    /** {@code runner} must run each task, on the task's thread. So a caller sees the steps without a second scan. */
+    public WrittenFields(ClosureScan scan, Consumer<Task> runner) {
         context = scan.createContext();
         maxCountersPerTable =
                 scan.memory().getFreeBytes() / COUNTER_MEMORY_DIVISOR / tables.size() / WrittenCounter.ALLOCATED_BYTES;
         List<TableWriter> writers = tables.stream()
                 .map(table -> new TableWriter(table, scan.memory().createAllocation()))
                 .toList();
-        scan.tasks().forEachMemberBatch(scan.closure(), members -> loadMembers(scan, members, writers));
+        scan.tasks()
+                .forEachMemberBatch(
+                        scan.closure(),
+                        members -> runner.accept(observer -> loadMembers(scan, members, writers, observer)));
     }
 
     /** Returns null if no member wrote {@code key}. */
@@ -72,9 +86,13 @@ public final class WrittenFields {
         return Objects.requireNonNull(countersByTable.get(table)).get(row);
     }
 
-    private void loadMembers(ClosureScan scan, MemberBatch members, List<TableWriter> writers) {
+    private void loadMembers(
+            ClosureScan scan, MemberBatch members, List<TableWriter> writers, ClosureScan.StepVisitor observer) {
         WriteBuffer buffer = new WriteBuffer(writers);
-        scan.visitWritingSteps(members, buffer);
+        scan.visitWritingSteps(members, (offset, shard, step) -> {
+            buffer.visit(offset, shard, step);
+            observer.visit(offset, shard, step);
+        });
         buffer.flush();
     }
 

@@ -13,8 +13,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs the scans that take time in proportion to an incident, one at a time in each of two queues, so that
- * no scan of the log delays a summary. Each has a pool of its own, which leaves a busy machine's cores to live traffic.
+ * Runs the scans that take time in proportion to an incident. Those of members, of changes and of the log have a queue
+ * each, since the second wait for shards and the third are long. Each scan has a pool of its own, which leaves a busy
+ * machine's cores to live traffic.
  */
 public final class ScanThreads implements AutoCloseable {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
@@ -27,7 +28,8 @@ public final class ScanThreads implements AutoCloseable {
     private static final int MAX_WAITING_SCANS = 16;
 
     private final ThreadPoolExecutor logExecutor = createExecutor();
-    private final ThreadPoolExecutor indexExecutor = createExecutor();
+    private final ThreadPoolExecutor memberExecutor = createExecutor();
+    private final ThreadPoolExecutor changeExecutor = createExecutor();
 
     /** Throws 503 if too many scans are waiting. */
     void requireCapacity(ReportPart part) {
@@ -61,11 +63,15 @@ public final class ScanThreads implements AutoCloseable {
     public void close() {
         // No interrupt, which would close the history's files. A scan ends when its connection does.
         logExecutor.shutdown();
-        indexExecutor.shutdown();
+        memberExecutor.shutdown();
+        changeExecutor.shutdown();
     }
 
     private ThreadPoolExecutor selectExecutor(ReportPart part) {
-        return part.readsLog() ? logExecutor : indexExecutor;
+        if (part.readsLog()) {
+            return logExecutor;
+        }
+        return part == ReportPart.MEMBERS ? memberExecutor : changeExecutor;
     }
 
     private static ThreadPoolExecutor createExecutor() {
