@@ -27,7 +27,7 @@ which is no bound. `StrictNumbers` now reads those members.
 The console refused a time without a zone, but took a date alone as midnight, also for the end of a range. The command line refused that.
 Both now take the end of the day.
 
-Of 149 generated variants of four sample files, 131 gave the same ids and none gave other ids. The other 18 were refused: empty files, a header
+Of 149 generated variants of four sample files, 134 gave the expected ids and none gave other ids. The other 15 were refused: empty files, a header
 alone, a NUL, Markdown fences, rows of totals or units, and JSON with comments or trailing commas.
 
 ## Unread exports

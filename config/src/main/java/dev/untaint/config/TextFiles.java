@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -19,7 +20,8 @@ public final class TextFiles {
                 .setInputStream(input)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        return new InputStreamReader(bytes, Objects.requireNonNullElse(bytes.getBOMCharsetName(), "UTF-8"));
+        return new InputStreamReader(
+                bytes, Charset.forName(Objects.requireNonNullElse(bytes.getBOMCharsetName(), "UTF-8")));
     }
 
     public static String readString(Path file) throws IOException {

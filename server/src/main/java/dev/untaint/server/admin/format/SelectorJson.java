@@ -109,7 +109,8 @@ public record SelectorJson(
                 && hasTraceIds
                 && Stream.of(from, to, service, handler, exclude).anyMatch(Objects::nonNull)) {
             throw ApiException.createInvalid(
-                    "from, to, service, handler and exclude can narrow either request ids or trace ids; use one kind in each repair");
+                    "from, to, service, handler and exclude can narrow either request ids or trace ids;"
+                            + " use one kind in each repair");
         }
     }
 

@@ -1,0 +1,38 @@
+# The summary of a plan
+
+## The problem
+
+A responder waits for the summary, and it took longer than the repair. It read each member's records from the log, folded every event of each
+counter, and built a row for each exposed query in order to count them. On `incident-local.yaml`, 16.6 million of 21.6 million queries are
+exposed, because most read a dirty counter. The full incident would need 330 million rows.
+
+## What changed
+
+`IncidentBenchmark summarize`, scale 0.15 with `cluster.log_groups=2 attack.payout_rates=600 attack.loyalty_balances=300`: 2.2 GB and 94,000
+members, after a cold trace that read 335 MB. These are the second and third runs of one JVM, on a busy machine. The two versions did not alternate.
+
+| section | change | CPU, s | read, MB | sent, MB |
+|---|---|---|---|---|
+| `requests` | Root calls and writes come from the columns. Only a member without a root call is looked up in the log. | 4.6-5.4 to 1.5-2.0 | 1,090 to 24 | 3 |
+| `changes` | The tracer's `Counter` on stored summaries, and timelines for `get_all` | 5.2-5.6 to 3.0-4.6 | 180 to 4 | 2 |
+| `exposed` | Bitmaps of ids, a batch decoder without objects, and tasks by range of offsets | 54-56 to 13 | 250 to 1,320 | 132 to 10 |
+
+`exposed` reads more only because `requests` no longer warms the log for it. Combining its parts fell from 3.2 s to 0.15 s. An id has a time,
+a shard and a small sequence number, so there is one RoaringBitmap over time for each shard and sequence number.
+
+On 24 groups with 232,000 members, reading the effects in the same pass as the written fields lowered `changes` from 10.0 to 7.9 CPU seconds.
+
+Not measured alone: tasks with disjoint ranges of ids, storing the groups' compressed blocks unchanged, a queue for each kind of scan, and one
+thread per core instead of per two.
+
+## What remains
+
+The summary runs the tracer's `FoldState`, `EventBlock` and `Counter` again, on pages that the trace has cached. It reads 4% of the trace's bytes,
+but takes as much CPU time: 13 s against 14 s. The busiest group takes 0.8-1.3 CPU seconds, which extrapolates to 7-11 for 2 million members.
+That is 2-3 s on four cores, before the shards check their rules and before compilation, so 3 s is doubtful there. `exposed` extrapolates to about
+170 CPU seconds in the busiest group, or over 40 s on four cores. Its profile is flat: 34% finding keys, 20% decoding, 18% bitmaps, 10% reading.
+
+We designed, and did not build, copying the compensations from the live tracer. It would save an estimated half of the summary's CPU time. The
+tracer keeps neither real values nor who read which field, so it would need two more columns. It also does not exist after a commit, so the
+replay would stay as a second path, with other counts for the top fields. A filter of keys for each query batch would not speed up `exposed`,
+since most queries are exposed. The followers' cores are idle, and are the next thing to use.
