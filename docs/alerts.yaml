@@ -29,7 +29,7 @@ groups:
       - alert: UntaintChildRequestInterrupted
         expr: untaint_interrupted_children > 0
         annotations:
-          summary: 'A crash has cut off a child request that {{ $labels.instance }} sent. `untaint children list` names it.'
+          summary: 'A child request or a repeated command of {{ $labels.instance }} cannot be resumed. `untaint children list` names it.'
       - alert: UntaintChildRequestBlocked
         expr: untaint_blocked_sends > 0 or untaint_waiting_calls > 0
         for: 5m

@@ -15,6 +15,8 @@ A step's header has three bits for its outcome, and all were assigned. The last 
 
 ## Options for a child's calls
 
+[Resumption](resumption.md) has since replaced the chosen one.
+
 | option | verdict |
 |---|---|
 | Probe before each call, as resubmission did | The call that is in flight when the callee exits, or when a connection breaks, is still lost. |
