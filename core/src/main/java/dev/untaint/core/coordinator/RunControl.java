@@ -44,7 +44,7 @@ final class RunControl {
     private static final long MAX_ATTEMPT_TIMEOUT_MILLIS = 16_000;
 
     /**
-     * A node that sends nothing for this long has probably failed. Its lease or its election is then awaited outside the
+     * A node that sends nothing for this long has probably failed. Its lease or election is then awaited outside the
      * fence. Each such abort raises the timeout by a quarter, so that slow nodes cannot starve the repair.
      */
     private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 200;

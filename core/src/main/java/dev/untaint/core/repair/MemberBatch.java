@@ -7,6 +7,7 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -120,5 +121,10 @@ public final class MemberBatch {
     void spillTo(SpillArena arena) {
         ids.spillTo(arena);
         causes.spillTo(arena);
+    }
+
+    @Override
+    public String toString() {
+        return "MemberBatch[size=" + size() + ", idHash=" + Arrays.hashCode(ids()) + "]";
     }
 }

@@ -9,7 +9,6 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
@@ -242,8 +241,8 @@ final class TestRun {
                         List.copyOf(group.members),
                         group.output.firstOffset(),
                         group.endOffset,
-                        group.output.bases() instanceof List<FieldBase> fields
-                                ? new FoldBases(true, group.shardIds, fields)
+                        group.output.bases() != null
+                                ? new FoldBases(true, group.shardIds, group.output.bases())
                                 : null))
                 .toList();
     }

@@ -1,7 +1,5 @@
 package dev.untaint.core.report.change;
 
-import dev.untaint.core.repair.FeedItem.Compensation;
-
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;

@@ -14,7 +14,7 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the {@link FieldBase}s of one partition. Without them, each repair that overlaps the one before it would keep
+ * Computes the {@link FieldBase}s of one partition. Without them, a repair that overlaps the one before it would keep
  * that one's history from expiring. One thread uses it at a time.
  */
 final class FieldBases {
