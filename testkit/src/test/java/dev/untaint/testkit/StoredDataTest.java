@@ -90,6 +90,12 @@ class StoredDataTest {
             assertThat(sink.executedIds).hasSize(INCIDENTS.size() - delayedCount);
             assertThat(sink.compensatedIds).isEmpty();
         }
+        // The stop made each replica the leader, and their checkpoints had been at different entries.
+        try (ScriptCluster script = startCluster(Map.of())) {
+            for (StoredIncident incident : INCIDENTS) {
+                incident.verifyPlanIsApplied(script);
+            }
+        }
     }
 
     private static void verifyAuditEntries(AdminClient admin) throws InterruptedException {

@@ -86,8 +86,14 @@ public final class LineageState {
         saved.forEach(receipt -> receipts.put(receipt.logId(), receipt));
     }
 
+    /**
+     * Commands before the first {@link LineageCommand} do not count. Checkpoints of schema version 3 have no position,
+     * and each replica has its own, so the replicas would count different numbers of them.
+     */
     public void advancePosition() {
-        position++;
+        if (unchecked || lineage.originMillis() != 0) {
+            position++;
+        }
     }
 
     public void finishResumption() {
