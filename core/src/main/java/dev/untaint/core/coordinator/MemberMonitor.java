@@ -1,6 +1,5 @@
 package dev.untaint.core.coordinator;
 
-import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.MemberReport;
@@ -8,6 +7,7 @@ import dev.untaint.core.placement.ShardReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,18 +38,18 @@ final class MemberMonitor {
 
     private record Entry(MemberReport report, long receivedMillis, long liveSinceMillis) {}
 
-    private final LogNodeContext node;
+    private final LongSupplier monotonicMillis;
     private final Map<Integer, Entry> entries = new HashMap<>();
     private final long startMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
 
-    MemberMonitor(LogNodeContext node) {
-        this.node = node;
-        startMillis = node.getMonotonicMillis();
+    MemberMonitor(LongSupplier monotonicMillis) {
+        this.monotonicMillis = monotonicMillis;
+        startMillis = monotonicMillis.getAsLong();
     }
 
     void addReport(MemberReport report) {
-        long now = node.getMonotonicMillis();
+        long now = monotonicMillis.getAsLong();
         Entry previous = entries.get(report.member().nodeId());
         long liveSinceMillis = previous != null
                         && previous.report.processId() == report.processId()
@@ -66,7 +66,7 @@ final class MemberMonitor {
                 .count();
         if (unresponsiveCount >= MIN_MASS_FAILURE_COUNT
                 && 100 * unresponsiveCount > (long) MIN_MASS_FAILURE_PERCENT * members.size()) {
-            massFailureUntilMillis = node.getMonotonicMillis() + LOST_MILLIS;
+            massFailureUntilMillis = monotonicMillis.getAsLong() + LOST_MILLIS;
         }
     }
 
@@ -92,7 +92,7 @@ final class MemberMonitor {
         if (report != null && !report.stopping()) {
             return Health.LIVE;
         } else if (unresponsiveMillis
-                < (node.getMonotonicMillis() < massFailureUntilMillis ? MASS_FAILURE_TIMEOUT_MILLIS : DOWN_MILLIS)) {
+                < (monotonicMillis.getAsLong() < massFailureUntilMillis ? MASS_FAILURE_TIMEOUT_MILLIS : DOWN_MILLIS)) {
             return Health.SUSPECT;
         }
         return unresponsiveMillis < LOST_MILLIS ? Health.DOWN : Health.LOST;
@@ -106,6 +106,6 @@ final class MemberMonitor {
 
     private long getUnresponsiveMillis(int nodeId) {
         Entry entry = entries.get(nodeId);
-        return node.getMonotonicMillis() - (entry == null ? startMillis : entry.receivedMillis);
+        return monotonicMillis.getAsLong() - (entry == null ? startMillis : entry.receivedMillis);
     }
 }

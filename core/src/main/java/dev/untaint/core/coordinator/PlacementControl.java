@@ -61,7 +61,7 @@ final class PlacementControl {
         this.term = term;
         state = term.state.getPlacement();
         table = state.getTable();
-        monitor = new MemberMonitor(term.node);
+        monitor = new MemberMonitor(term.node::getMonotonicMillis);
         sentVersion = table.getVersion();
     }
 

@@ -46,6 +46,21 @@ class StreamLifecycleTest extends ShardFixture {
     }
 
     @Test
+    void leaseGrowsWhileCommitsTakeLongerThanIt() {
+        for (int commitCount = 0; commitCount < 5; commitCount++) {
+            group.stalled = true;
+            advance(Leases.DURATION_MILLIS + 500);
+            resumeLog();
+        }
+        group.stalled = true;
+        advance(Leases.DURATION_MILLIS + 500);
+        assertThat(shard.isServing()).isTrue();
+
+        advance(Leases.MAX_EXTENSION_MILLIS - 500);
+        assertThat(shard.isServing()).isFalse();
+    }
+
+    @Test
     void noStepStartsWithoutLease() {
         group.stalled = true;
         advance(Leases.DURATION_MILLIS);

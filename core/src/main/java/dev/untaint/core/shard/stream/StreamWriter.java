@@ -25,7 +25,7 @@ public final class StreamWriter {
     /** A lease lasts at least a heartbeat and this many commits. */
     private static final int COMMITS_PER_LEASE = 5;
 
-    private record SentAppend(Append message, RecordBatch batch, long createdMillis, long previousLatencyMillis) {}
+    private record SentAppend(Append message, RecordBatch batch, long createdMillis) {}
 
     private final SessionScope session;
     private final ShardContext context;
@@ -41,6 +41,7 @@ public final class StreamWriter {
     private long backlogBytes;
     private long leaseEndMillis = Long.MIN_VALUE;
     private long requestedLeaseEndMillis = Long.MIN_VALUE;
+    private long sampleMillis = Long.MIN_VALUE;
     private long latencyMillis;
     /** The lesser latency of two consecutive commits, so that one change of leader extends no lease. */
     private long sustainedLatencyMillis;
@@ -213,14 +214,23 @@ public final class StreamWriter {
             leaseEndMillis = sent.createdMillis()
                     + Leases.DURATION_MILLIS
                     + sent.message().leaseExtensionMillis();
-            latencyMillis = context.getMonotonicMillis() - sent.createdMillis();
-            sustainedLatencyMillis = Math.min(latencyMillis, sent.previousLatencyMillis());
+            sampleLatency(sent);
             resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
             context.ids.setLimitMillis(sent.message().idLimitMillis());
             session.storeWriter.addRecords(batch);
             batch.waiters.forEach(Runnable::run);
         }
         sendAppends();
+    }
+
+    /** Only the first append after the last sample counts, since later ones share its commit and wait less. */
+    private void sampleLatency(SentAppend acknowledged) {
+        if (acknowledged.createdMillis() >= sampleMillis) {
+            sampleMillis = context.getMonotonicMillis();
+            long previousLatencyMillis = latencyMillis;
+            latencyMillis = sampleMillis - acknowledged.createdMillis();
+            sustainedLatencyMillis = Math.min(latencyMillis, previousLatencyMillis);
+        }
     }
 
     /** A shard that gets no acknowledgements must not go on renewing a lease that it cannot use. */
@@ -272,7 +282,7 @@ public final class StreamWriter {
         if (inFlight.isEmpty()) {
             resendMillis = nowMillis + RESEND_MILLIS;
         }
-        inFlight.add(new SentAppend(message, batch, nowMillis, latencyMillis));
+        inFlight.add(new SentAppend(message, batch, nowMillis));
         heartbeatMillis = nowMillis + Leases.HEARTBEAT_MILLIS;
         context.count(Counter.APPENDS);
         context.count(Counter.APPENDED_BYTES, batch.encoded.size());

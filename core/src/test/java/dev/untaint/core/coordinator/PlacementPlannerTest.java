@@ -1,0 +1,70 @@
+package dev.untaint.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.placement.Assignment;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.MemberReport;
+import dev.untaint.core.placement.ShardReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementPlannerTest {
+    private final MemberMonitor monitor = new MemberMonitor(() -> 0);
+    private final List<Member> members = new ArrayList<>();
+    private final List<Assignment> assignments = new ArrayList<>();
+
+    @Test
+    void putsEachStandbyOnAnotherHost() {
+        addMember("a", 0);
+        addMember("a", 0);
+        addMember("b", 0);
+        addMember("b", 0);
+        PlacementPlanner planner = createPlanner();
+        planner.replaceUnusableMembers();
+
+        assertThat(planner.getAssignments()).extracting(Assignment::standbyId).containsExactly(2, 3, 0, 1);
+    }
+
+    @Test
+    void movesABusyShardToTheProcessWithLessLoad() {
+        addMember("a", 1_000, 1_000);
+        addMember("b", 10, 10);
+        PlacementPlanner planner = createPlanner();
+
+        assertThat(planner.startBalancingMove(_ -> true, new HashMap<>())).isTrue();
+        assertThat(planner.getAssignments()).extracting(Assignment::targetId).containsExactly(0, 1, 1, 1);
+        assertThat(planner.startBalancingMove(_ -> true, new HashMap<>())).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, false", "5000, true"})
+    void movesAnOnlyShardOffAHostWithOtherLoad(long hostCallsPerSecond, boolean expected) {
+        addMember("a", 1_000);
+        addMember("b");
+
+        assertThat(createPlanner().startBalancingMove(_ -> true, new HashMap<>(Map.of("a", hostCallsPerSecond))))
+                .isEqualTo(expected);
+    }
+
+    /** Adds a member that serves one new shard for each rate. */
+    private void addMember(String host, long... callsPerSecond) {
+        int nodeId = members.size();
+        members.add(new Member(nodeId, "node-" + nodeId, "service", host, 1, "", host, 1, Member.State.ACTIVE));
+        List<ShardReport> shards = new ArrayList<>();
+        for (long rate : callsPerSecond) {
+            shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate));
+            assignments.add(Assignment.createInitial(assignments.size()).withOwner(nodeId, 1));
+        }
+        monitor.addReport(new MemberReport(members.getLast(), 1, false, shards));
+    }
+
+    private PlacementPlanner createPlanner() {
+        return new PlacementPlanner(monitor, members, assignments, _ -> true);
+    }
+}
