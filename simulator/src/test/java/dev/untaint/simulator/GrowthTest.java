@@ -52,7 +52,7 @@ class GrowthTest {
         assertThat(results.stream()
                         .flatMap(result -> result.layoutChanges().stream())
                         .collect(Collectors.groupingBy(Object::getClass, Collectors.counting())))
-                .hasSize(3)
+                .hasSize(4)
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 4));
     }
 

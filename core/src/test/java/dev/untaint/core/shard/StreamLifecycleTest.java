@@ -50,7 +50,7 @@ class StreamLifecycleTest extends ShardFixture {
         for (int commitCount = 0; commitCount < 5; commitCount++) {
             group.stalled = true;
             advance(Leases.DURATION_MILLIS + 500);
-            resumeLog();
+            group.resume();
         }
         group.stalled = true;
         advance(Leases.DURATION_MILLIS + 500);
