@@ -32,7 +32,7 @@ The summary still took three times as long as the repair of a closure four times
 - The coordinator parsed every row, and serialized it again under one lock. It now copies the lines of `RowBlock`s.
 
 The three went in together, and have no gains of their own. These are medians and ranges of 3 alternating runs on a quiet machine, with the
-clusters and the command of [Performance](../docs/performance.md#whole-reports), which has the ranges of "after".
+clusters and the command of "Whole reports" in `docs/performance.md` of `bc612d4`, which has the ranges of "after".
 
 | seconds | synthetic: `7ebb4c7` | after | Tamberlo: `7ebb4c7` | after |
 |---|---|---|---|---|
