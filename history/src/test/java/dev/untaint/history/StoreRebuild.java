@@ -38,7 +38,7 @@ final class StoreRebuild {
     boolean fetchPage() {
         long position = store.getAppliedPosition();
         List<Mutation> mutations = new ArrayList<>();
-        switch (history.fetchLatest(shardId, position, cursor, maxBytes)) {
+        return switch (history.fetchLatest(shardId, position, cursor, maxBytes)) {
             case StreamPage.Base page -> {
                 if (cursor == null) {
                     store.wipe();
@@ -51,7 +51,7 @@ final class StoreRebuild {
                 store.write(mutations, Math.min(position, page.basePosition()));
                 cursor = page.nextCursor();
                 entryCount += mutations.size();
-                return true;
+                yield true;
             }
             case StreamPage.Records page -> {
                 for (int index = 0; index < page.records().size(); index++) {
@@ -61,8 +61,8 @@ final class StoreRebuild {
                 }
                 store.write(mutations, page.lastPosition());
                 recordCount += page.records().size();
-                return page.lastPosition() > position;
+                yield page.lastPosition() > position;
             }
-        }
+        };
     }
 }
