@@ -14,7 +14,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -54,7 +53,7 @@ final class MappedFile implements AutoCloseable {
         ByteBuffer footer = readFully(channel, footerPosition, BlockLayout.FOOTER_BYTES);
         bodyBytes = footer.getLong(0);
         int version = footer.getInt(Long.BYTES + Integer.BYTES);
-        if (!Arrays.equals(footer.array(), BlockLayout.createFooter(bodyBytes, version))) {
+        if (!footer.rewind().equals(ByteBuffer.wrap(BlockLayout.createFooter(bodyBytes, version)))) {
             throw new CorruptHistoryException("checksum mismatch in the footer of " + path);
         }
         layout = version == BlockLayout.VERSION_1.version() ? BlockLayout.VERSION_1 : CURRENT;

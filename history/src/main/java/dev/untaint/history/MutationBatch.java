@@ -14,7 +14,7 @@ import java.util.List;
 /** What the records of a range of offsets change in the stores of their streams. Not thread-safe. */
 final class MutationBatch {
     /** A mutation repeats the key of its record, so a batch's heap is not bounded by the size of its range. */
-    private static final long MAX_HEAP_BYTES = 16 << 20;
+    private static final long MAX_HEAP_BYTES = 4 << 20;
 
     private static final int MUTATION_OVERHEAD_BYTES = 64;
 
