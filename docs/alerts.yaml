@@ -39,6 +39,16 @@ groups:
         expr: increase(untaint_children_failed_total[5m]) > 0
         annotations:
           summary: 'A child request that {{ $labels.instance }} sent has failed. It is not run again.'
+      - alert: UntaintShardUnserved
+        expr: untaint_unserved_shards > 0
+        for: 30s
+        annotations:
+          summary: No process serves a shard. `untaint cluster status` names it.
+      - alert: UntaintShardWithoutStandby
+        expr: untaint_shards_without_standby > 0
+        for: 15m
+        annotations:
+          summary: A shard could not fail over at once. Its service may need another process.
       - alert: UntaintNodeNotReady
         expr: untaint_ready == 0
         for: 1m

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calls and forwarded requests that other shards have yet to answer.
  *
- * <p>A command that has been sent and gets no answer has an unknown outcome. So once a shard has refused a call or failed
- * to answer, calls for it are <b>held</b> until one of the processes that may own it has answered a probe. A held call
- * outlasts a failover or a restart, and otherwise fails without having run. Each attempt has an id of its own, so a late
- * answer to an earlier one is ignored.
+ * <p>A command that has been sent and gets no answer has an unknown outcome. So once a shard has refused a call or
+ * failed to answer, calls for it are <b>held</b> until one of the processes that may own it has answered a probe. A
+ * held call outlasts a failover or a restart, and otherwise fails without having run. Each attempt has an id of its
+ * own, so a late answer to an earlier one is ignored.
  *
  * <pre>
  * held -> sent -> answered      sent -> held, if it was refused, or is lost and repeatable      either -> failed
