@@ -34,11 +34,11 @@ A resumable request uses no confirmations. These are the commits that it waits f
 | shape | without a key | with one |
 |---|---|---|
 | checkout | 5 | 9 |
-| reprice | 2 | 4 |
+| reprice | 2 | 5 |
 | request_payout | 4 | 5 |
-| 12 reading calls of command handlers | 1 | 26 |
+| 12 reading calls of command handlers | 1 | 27 |
 
-A child pays the same. It now also waits for a step without operations, if that is its call's first or precedes a command callee. Otherwise changed code could call another target
+A child pays the same. It now also waits for a step without operations, if that is its call's first or last, or precedes a command callee. Otherwise changed code could call another target
 under the same call path, unnoticed.
 
 ## Result
@@ -49,5 +49,8 @@ ran 4,955 times, for 4,955 acknowledged commands.
 ## What we got wrong
 
 - A forwarder sent a command with a key again, and passed on the second attempt's 403 or 503, which promise that nothing ran. The simulator found it in 2 of 2,000 seeds.
+- A callee replied before a last record without operations was durable. In 1 of 1,000 seeds, a crash lost it, and a late attempt recorded it again, with a timestamp
+  after its caller's end. It now waits.
+- A callee without the handler answered 400 without a record, and a late attempt ran after a deployment. That failure is now recorded.
 - A call that had ever used `callOverHttp` delayed a stop for 35 s.
 - A changed schedule exposed an older bug: after an accepted loss, a split's new shard could serve from the previous copy. Its fetches now name their copy.

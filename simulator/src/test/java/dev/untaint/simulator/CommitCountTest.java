@@ -73,7 +73,7 @@ class CommitCountTest {
     @Test
     void commandWithIdempotencyKeyOverlapsNoCommits() {
         assertThat(createShapes().map(shape -> countCommits(shape.root, true, false, "key")))
-                .containsExactly(9, 4, 4, 5, 3, 5, 14, 26);
+                .containsExactly(9, 5, 5, 5, 3, 5, 25, 27);
     }
 
     /** The gateway reads the user's account, and calls {@code callee}. */

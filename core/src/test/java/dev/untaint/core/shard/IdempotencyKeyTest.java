@@ -103,6 +103,19 @@ class IdempotencyKeyTest extends ShardFixture {
     }
 
     @Test
+    void lateAttemptDoesNotRunAfterItsCallHasFailedForLackOfTheHandler() {
+        var invoke = new CallMessage.Invoke(
+                1, createRemoteRequest(false), 0, "0", "k", "bonus", false, true, NO_INPUT, 1, 0);
+        receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));
+        service.define("bonus", createAdd(1, DONE));
+        receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));
+
+        assertThat(takeMessages(CallMessage.Reply.class))
+                .extracting(CallMessage.Reply::outcome)
+                .containsExactly(Outcome.INVALID_REQUEST, Outcome.INVALID_REQUEST);
+    }
+
+    @Test
     void commandThatDivergesIsListedOnce() {
         pay();
         crashAfterNextAppend();

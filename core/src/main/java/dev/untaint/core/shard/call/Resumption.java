@@ -29,10 +29,10 @@ final class Resumption {
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
     /** Takes the place of a handler that cannot go on. */
-    private record StoppedExecution(String reason) implements Execution {
+    private record StoppedExecution(Outcome outcome, String reason) implements Execution {
         @Override
         public void resume(StepContext step) {
-            step.end(new StepResult.Fail(Outcome.OUTCOME_UNKNOWN, reason));
+            step.end(new StepResult.Fail(outcome, reason));
         }
 
         @Override
@@ -97,7 +97,8 @@ final class Resumption {
         } else if (error != null && call.isInChildRequest()) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, error);
         } else if (error != null) {
-            parts.runner.reject(call, Outcome.INVALID_REQUEST, error);
+            // The failure is recorded, so that a late attempt does not run after a deployment.
+            call.execution = new StoppedExecution(Outcome.INVALID_REQUEST, error);
         }
         return !call.hasEnded();
     }
@@ -215,7 +216,7 @@ final class Resumption {
             }
             attempt.stopped = true;
             CallRunner.releaseExecution(call);
-            call.execution = new StoppedExecution(reason);
+            call.execution = new StoppedExecution(Outcome.OUTCOME_UNKNOWN, reason);
             parts.admission.requestStep(call);
         }
     }

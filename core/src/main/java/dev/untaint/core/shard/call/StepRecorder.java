@@ -148,7 +148,8 @@ final class StepRecorder {
                 || !step.executor.getOps().isEmpty()) {
             return true;
         } else if (output != null) {
-            return call.isRoot() || output.outcome() != Outcome.OK;
+            // Otherwise a late attempt could record the end again, after the caller's next step.
+            return call.isRoot() || call.transcript.recordCount > 0 || output.outcome() != Outcome.OK;
         }
         return call.transcript.recordCount == 0
                 || result instanceof StepResult.Await
