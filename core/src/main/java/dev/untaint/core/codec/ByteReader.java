@@ -132,12 +132,33 @@ public final class ByteReader {
     /** Like {@link #readLength}, for elements that take many times their encoded size in memory. */
     public int readElementCount() {
         int count = readLength();
+        countElements(count);
+        return count;
+    }
+
+    /** Decodes a byte string of this input, whose elements count against the same limit. */
+    <T> T decodeNested(Codec<T> codec, byte[] value) {
+        ByteReader nested = new ByteReader(value);
+        nested.remainingElementCount = remainingElementCount;
+        nested.schemaVersion = schemaVersion;
+        T result = codec.read(nested);
+        nested.requireEnd();
+        remainingElementCount = nested.remainingElementCount;
+        return result;
+    }
+
+    void requireEnd() {
+        if (hasRemaining()) {
+            throw new MalformedDataException("unexpected bytes after position " + position);
+        }
+    }
+
+    void countElements(int count) {
         if (count > remainingElementCount) {
             throw new MalformedDataException(
                     "element count " + count + " exceeds the remaining limit of " + remainingElementCount);
         }
         remainingElementCount -= count;
-        return count;
     }
 
     /** Skips a byte string, and returns its length. */

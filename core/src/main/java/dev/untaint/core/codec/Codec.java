@@ -22,9 +22,7 @@ public interface Codec<T> {
         ByteReader reader = new ByteReader(bytes);
         reader.limitElements(maxElementCount);
         T value = read(reader);
-        if (reader.hasRemaining()) {
-            throw new MalformedDataException("unexpected bytes after position " + reader.getPosition());
-        }
+        reader.requireEnd();
         return value;
     }
 }

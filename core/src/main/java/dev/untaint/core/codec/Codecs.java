@@ -7,6 +7,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -23,13 +24,21 @@ import java.util.function.Function;
  *
  * <p>Any other class supplies its own codec, in a public constant named {@code CODEC}.
  *
- * <p>Reordering components or enum constants of a stored type changes its format. Types must not be recursive.
+ * <p>That layout is <b>positional</b>: reordering components changes it. {@link Evolvable} types have another. In
+ * both, enum constants must keep their order, and types must not be recursive.
  */
 public final class Codecs {
     private static final ClassValue<Codec<?>> CACHE = new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
             return createCodec(type);
+        }
+    };
+
+    private static final ClassValue<RecordCodec> POSITIONAL_CACHE = new ClassValue<>() {
+        @Override
+        protected RecordCodec computeValue(Class<?> type) {
+            return new RecordCodec(type);
         }
     };
 
@@ -49,6 +58,10 @@ public final class Codecs {
         for (Type type = pending.poll(); type != null; type = pending.poll()) {
             if (type instanceof ParameterizedType list) {
                 pending.add(list.getActualTypeArguments()[0]);
+            } else if (type instanceof Class<?> record
+                    && record.isRecord()
+                    && getVariantCodec(record) instanceof EvolvableCodec codec) {
+                codec.getSchema();
             } else if (type instanceof Class<?> record && getUntyped(record) instanceof RecordCodec codec) {
                 codec.getGenerated();
                 for (RecordComponent component : record.getRecordComponents()) {
@@ -91,6 +104,23 @@ public final class Codecs {
         return (Codec<Object>) get(type);
     }
 
+    static RecordCodec getPositional(Class<?> record) {
+        return POSITIONAL_CACHE.get(record);
+    }
+
+    /** Returns the codec of what follows the {@link Tag} of {@code record}. */
+    static Codec<Object> getVariantCodec(Class<?> record) {
+        ArrayDeque<Class<?>> pending = new ArrayDeque<>(List.of(record));
+        for (Class<?> type = pending.poll(); type != null; type = pending.poll()) {
+            Evolvable evolvable = type.getAnnotation(Evolvable.class);
+            if (evolvable != null && Arrays.stream(evolvable.except()).noneMatch(hot -> hot.isAssignableFrom(record))) {
+                return new EvolvableCodec(record);
+            }
+            pending.addAll(List.of(type.getInterfaces()));
+        }
+        return getUntyped(record);
+    }
+
     private static Codec<?> createCodec(Class<?> type) {
         if (type == long.class || type == Long.class) {
             return new Functions<Long>(ByteWriter::writeSigned, ByteReader::readSigned);
@@ -106,8 +136,10 @@ public final class Codecs {
             return new Functions<long[]>(Codecs::writeDifferences, Codecs::readDifferences);
         } else if (type.isEnum()) {
             return createEnumCodec(type.getEnumConstants());
+        } else if (type.isRecord() && type.isAnnotationPresent(Evolvable.class)) {
+            return new EvolvableCodec(type);
         } else if (type.isRecord()) {
-            RecordCodec codec = new RecordCodec(type);
+            RecordCodec codec = getPositional(type);
             return type.isAnnotationPresent(SelfVersioned.class) ? new SelfVersionedCodec(codec) : codec;
         } else if (type.isSealed()) {
             return new SealedCodec(type);

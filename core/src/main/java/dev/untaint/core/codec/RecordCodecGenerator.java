@@ -1,5 +1,6 @@
 package dev.untaint.core.codec;
 
+import static dev.untaint.core.codec.HiddenClasses.describeClass;
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
@@ -8,7 +9,6 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
@@ -16,7 +16,6 @@ import java.lang.classfile.Label;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DynamicConstantDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,37 +53,16 @@ final class RecordCodecGenerator {
         this.components = components;
     }
 
-    /** The class joins the nest of {@code type}, so the record may be private. */
     @SuppressWarnings("unchecked")
     static Codec<Object> generateCodec(Class<?> type, List<Component> components) {
-        byte[] classFile = new RecordCodecGenerator(type, components).buildClass(type.getName() + "$Codec");
+        var generator = new RecordCodecGenerator(type, components);
         List<Codec<Object>> codecs = components.stream().map(Component::codec).toList();
-        try {
-            return (Codec<Object>) MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                    .defineHiddenClassWithClassData(classFile, codecs, true, MethodHandles.Lookup.ClassOption.NESTMATE)
-                    .lookupClass()
-                    .getConstructor()
-                    .newInstance();
-        } catch (ReflectiveOperationException error) {
-            throw new IllegalArgumentException("cannot generate a codec for " + type, error);
-        }
-    }
-
-    private byte[] buildClass(String name) {
-        return ClassFile.of()
-                .build(
-                        ClassDesc.of(name),
-                        builder -> builder.withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL)
-                                .withInterfaceSymbols(CODEC)
-                                .withMethodBody(
-                                        INIT_NAME,
-                                        MTD_void,
-                                        ClassFile.ACC_PUBLIC,
-                                        code -> code.aload(0)
-                                                .invokespecial(CD_Object, INIT_NAME, MTD_void)
-                                                .return_())
-                                .withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, this::buildWrite)
-                                .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, this::buildRead));
+        return HiddenClasses.createNestmate(
+                type,
+                Codec.class,
+                codecs,
+                builder -> builder.withMethodBody("write", WRITE, ClassFile.ACC_PUBLIC, generator::buildWrite)
+                        .withMethodBody("read", READ, ClassFile.ACC_PUBLIC, generator::buildRead));
     }
 
     private void buildWrite(CodeBuilder code) {
@@ -169,9 +147,5 @@ final class RecordCodecGenerator {
 
     private static CodeBuilder loadCodec(CodeBuilder code, int index) {
         return code.ldc(DynamicConstantDesc.ofNamed(BSM_CLASS_DATA_AT, DEFAULT_NAME, CODEC, index));
-    }
-
-    private static ClassDesc describeClass(Class<?> type) {
-        return type.describeConstable().orElseThrow();
     }
 }

@@ -1,7 +1,11 @@
 package dev.untaint.core.codec;
 
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a record of a sealed type, which may have sealed subtypes, after its {@link Tag}. */
@@ -14,22 +18,26 @@ final class SealedCodec implements Codec<Object> {
 
     SealedCodec(Class<?> type) {
         this.type = type;
-        addVariants(type);
+        collectVariants(type).forEach((tag, subtype) -> {
+            Variant variant = new Variant(tag, Codecs.getVariantCodec(subtype));
+            variantsByTag[tag] = variant;
+            variantsByClass.put(subtype, variant);
+        });
     }
 
-    private void addVariants(Class<?> parent) {
-        for (Class<?> subtype : parent.getPermittedSubclasses()) {
+    /** Returns the records of the sealed {@code type}, by tag. */
+    static Map<Integer, Class<?>> collectVariants(Class<?> type) {
+        Map<Integer, Class<?>> variants = new TreeMap<>();
+        ArrayDeque<Class<?>> pending = new ArrayDeque<>(List.of(type));
+        for (Class<?> subtype = pending.poll(); subtype != null; subtype = pending.poll()) {
             Tag tag = subtype.getAnnotation(Tag.class);
             if (subtype.isSealed()) {
-                addVariants(subtype);
-            } else if (tag == null || variantsByTag[tag.value()] != null) {
+                pending.addAll(List.of(subtype.getPermittedSubclasses()));
+            } else if (tag == null || variants.put(tag.value(), subtype) != null) {
                 throw new IllegalArgumentException(subtype + " needs a @Tag that is unique in " + type);
-            } else {
-                Variant variant = new Variant(tag.value(), Codecs.getUntyped(subtype));
-                variantsByTag[tag.value()] = variant;
-                variantsByClass.put(subtype, variant);
             }
         }
+        return variants;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.codec.VersionedCodec;
@@ -19,6 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the metadata group's log. */
+@Evolvable
 public sealed interface MetadataCommand {
     Codec<MetadataCommand> CODEC = new VersionedCodec<>(MetadataCommand.class);
 

@@ -1,5 +1,6 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.replacement.ReplacementTable;
@@ -7,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable state of the metadata group at a checkpoint. */
+@Evolvable
 public record MetadataSnapshot(
         List<Repair> repairs,
         long lastRepairId,

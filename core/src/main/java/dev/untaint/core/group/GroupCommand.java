@@ -3,6 +3,7 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.codec.VersionedCodec;
@@ -13,6 +14,7 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
 
 /** An entry of a log group's replicated log. */
+@Evolvable(except = {GroupCommand.AppendRecords.class, GroupCommand.SaveMembers.class, GroupCommand.AddCopy.class})
 sealed interface GroupCommand {
     Codec<GroupCommand> CODEC = new VersionedCodec<>(GroupCommand.class);
 

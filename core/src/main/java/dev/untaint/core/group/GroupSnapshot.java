@@ -1,6 +1,7 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param committed the committed repairs whose closures are still needed
  * @param expiredBeforeMillis records from this time on have not expired
  */
+@Evolvable
 public record GroupSnapshot(
         List<StreamState> streams,
         List<StreamMessage.Commit> commits,

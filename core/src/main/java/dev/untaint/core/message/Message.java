@@ -2,8 +2,29 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Evolvable;
 
 /** A message between two nodes. The transport tells the receiver the sender's node id. */
+@Evolvable(
+        except = {
+            Routed.class,
+            CallMessage.class,
+            ContextMessage.class,
+            StreamMessage.Append.class,
+            StreamMessage.AppendAck.class,
+            StreamMessage.Fetched.class,
+            StreamMessage.FeedChunk.class,
+            StreamMessage.Lookup.class,
+            StreamMessage.LookupResult.class,
+            StreamMessage.RecentMembers.class,
+            StreamMessage.PolicyReply.class,
+            InspectionMessage.Inspect.class,
+            InspectionMessage.Inspected.class,
+            ControlMessage.Members.class,
+            ControlMessage.MembersAck.class,
+            ControlMessage.CopyReply.class,
+            ControlMessage.ResubmissionAnswer.class
+        })
 public sealed interface Message
         permits ShardMessage, Routed, PlacementMessage, ControlMessage, ContextMessage, ReplacementMessage {
     Codec<Message> CODEC = Codecs.get(Message.class);
