@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 final class HiddenClasses {
     private HiddenClasses() {}
 
-    /** Instantiates a new implementation of {@code contract}. It joins the nest of {@code host}, which may be private. */
+    /** Instantiates a generated {@code contract}. It joins the nest of {@code host}, which may be private. */
     static <T> T createNestmate(
             Class<?> host, Class<T> contract, List<?> classData, Consumer<ClassBuilder> addMethods) {
         byte[] classFile = ClassFile.of()

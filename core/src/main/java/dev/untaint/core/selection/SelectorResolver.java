@@ -93,7 +93,7 @@ public final class SelectorResolver {
                 streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
         if (!selection.rootCall().equals(RootCallFilter.NONE)) {
             addWarning(
-                    "commands that are marked whatever their service and handler, because their root call has no record",
+                    "commands marked whatever their service and handler, because their root call has no record",
                     formatIds(Arrays.stream(matchedIds)
                             .filter(id -> !finder.isUndone(id)
                                     && Objects.requireNonNull(matches.get(id)).rootCall() == null)));

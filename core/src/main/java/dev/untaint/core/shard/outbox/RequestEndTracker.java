@@ -20,7 +20,7 @@ import java.util.TreeMap;
 /**
  * Determines that a request and all its ancestors take no further step, so that a later trace sees all their reads.
  *
- * <p>The shard in a request's id has run its root call, or has had it in its outbox. So that shard is queried, and those
+ * <p>The shard in a request's id has run its root call, or had it in its outbox. So that shard is queried, and those
  * split from it. They respond once the request has ended, and name its sender, which is queried next. If a callee may
  * have outlived the root call, all shards are queried. Nothing here is durable. Owner thread only.
  */
