@@ -72,5 +72,15 @@ the tracer and each slice of the sweep. Open-loop traffic with spare capacity lo
 | The same while other work reached a load average of 42 | **No verdict:** the run ended early, most likely at the repair's timeout of 65 s. We kept no log. |
 | A loss that remains at 3% of the full speed is taken off the demand | The controller blamed the repair for any loss, and stayed at its floor of 2%. `ThroughputControllerTest` now covers that. |
 
+That version **failed the independent check**, on idle but slower machines. The rest took three more steps:
+
+| version | kept, % | repair, s | cause of the misses |
+|---|---|---|---|
+| as above | 53, 71, 50 | 23-46 | Shards reported the rate of their last 100 ms, so a stalled one kept counting at full rate. The baseline of 3 s was 20% off in a run that we logged. The repair's own collections counted as another cause. |
+| totals instead of rates, a baseline of up to 10 s, and another cause only after 4 s at the floor | 105, 66, 86; on another machine 69-75 in 9 runs | 22-60; 29-38 | At the floor of 2% the sweep still cost a third. CPU time per thread showed why: sealing, snapshots and stores on four nodes do about 15 times the event loop's work. |
+| **a floor of 0.5%, slices of 2 ms when slowed, and a target of 0.19** | 79-94 in 9 runs, median 84 | 31-41 | |
+
+The changes within a row were not measured alone. The three runs above 90% had a low baseline, on a contended host.
+
 The cost is the repair's duration on a saturated cluster, about three times as long. That is what the promise implies: the work is the same, and gets a
 fifth of the machine.
