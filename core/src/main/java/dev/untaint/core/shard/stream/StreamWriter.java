@@ -225,7 +225,7 @@ public final class StreamWriter {
 
     /** Only the first append after the last sample counts, since later ones share its commit and wait less. */
     private void sampleLatency(SentAppend acknowledged) {
-        if (acknowledged.createdMillis() >= sampleMillis) {
+        if (acknowledged.createdMillis() > sampleMillis) {
             sampleMillis = context.getMonotonicMillis();
             long previousLatencyMillis = latencyMillis;
             latencyMillis = sampleMillis - acknowledged.createdMillis();
