@@ -10,6 +10,7 @@ import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardAddresses;
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.group.LogGroup;
@@ -20,6 +21,7 @@ import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.replacement.ReplacementTable;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.replication.PeerTls;
@@ -214,9 +216,26 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     public void onMessage(int senderNodeId, Message message) {
         if (message instanceof PlacementMessage.Update update) {
             placement.onUpdate(senderNodeId, update);
+            followShardOwners();
         } else {
             context.shardAddresses().deliverMessage(senderNodeId, message, dispatcher);
         }
+    }
+
+    /** A group's leader knows the owners of its own streams. For all other shards, the placement table has them. */
+    private void followShardOwners() {
+        LogGroup own = findGroup();
+        Topology topology = context.topology().get();
+        placement
+                .getTable()
+                .streamAssignments()
+                .filter(assignment -> assignment.ownerId() != Member.NONE)
+                .forEach(assignment -> {
+                    ShardInfo shard = topology.findShard(assignment.shardId());
+                    if (own == null || !own.isLeader() || shard == null || shard.group() != context.getGroup()) {
+                        context.shardAddresses().setOwner(assignment.shardId(), assignment.ownerId());
+                    }
+                });
     }
 
     private void dispatchMessage(int senderNodeId, Message message) {

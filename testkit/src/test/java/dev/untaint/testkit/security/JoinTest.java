@@ -9,6 +9,7 @@ import dev.untaint.client.Placement;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.CertificateIssuer;
@@ -64,6 +65,13 @@ class JoinTest {
                         .isTrue();
                 assertThat(Scripts.getValue(services, "k")).isEqualTo("before");
                 Scripts.setValue(services, "user", "k", "after");
+                for (LogNodeConfig node : file.getLogNodes()) {
+                    try (AdminClient ofNode = AdminClient.createForNode(file, node)) {
+                        await().ignoreExceptions()
+                                .atMost(Duration.ofSeconds(30))
+                                .until(() -> ofNode.getList("/v1/children"), List::isEmpty);
+                    }
+                }
                 admin.setProcessState("s0-0", "active");
                 waitForShard(admin, Placement.Shard::standbyCurrent);
             }
