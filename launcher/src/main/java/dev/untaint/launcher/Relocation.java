@@ -29,7 +29,8 @@ record Relocation(Path origin, Path directory) {
     }
 
     String describeProblem() {
-        return "%s was copied or moved from %s, and its %s still names the files there; `untaint cluster up --dir %s` makes it use its own"
+        return ("%s was copied or moved from %s, and its %s still names the files there;"
+                        + " `untaint cluster up --dir %s` makes it use its own")
                 .formatted(directory, origin, ClusterFile.FILE_NAME, directory);
     }
 
@@ -46,7 +47,8 @@ record Relocation(Path origin, Path directory) {
                     && !node.dataDirectory().startsWith(directory)
                     && isSameFile(dataDirectory, node.dataDirectory())) {
                 throw new InvalidConfigException(
-                        "%s is a copy of %s, and shares the data_directory %s of node %s with it; give the node a copy below %s"
+                        ("%s is a copy of %s, and shares the data_directory %s of node %s with it;"
+                                        + " give the node a copy below %s")
                                 .formatted(directory, origin, dataDirectory, node.name(), directory));
             }
             ObjectNode members = ConfigJson.toObject(node)

@@ -87,7 +87,7 @@ class ResumedRequestsTest {
                 Caller caller = new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER));
                 long balance = Objects.requireNonNull(
                         ledger.call(caller, CREDIT, "data=" + isData, 5L).output());
-                return isData ? new Receipt(balance) : new StringBuilder();
+                return isData ? new Receipt(balance) : new Object();
             });
             long noise = context.now().toEpochMilli() + context.random().nextInt();
             context.add(BALANCE, noise);

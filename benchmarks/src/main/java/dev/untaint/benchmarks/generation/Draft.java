@@ -52,7 +52,8 @@ sealed interface Draft {
             for (Access access : accesses) {
                 ops.add(access.createOp(position));
             }
-            if (details.resumePoint() instanceof ResumePoint point && details.callOutcome() == null) {
+            ResumePoint point = details.resumePoint();
+            if (point != null && details.callOutcome() == null) {
                 point.observedFields().addAll(RecordedStep.listObservedFields(ops, this, Limits.DEFAULTS));
             }
             long timeMillis = Ids.getTimeMillis(request.id());

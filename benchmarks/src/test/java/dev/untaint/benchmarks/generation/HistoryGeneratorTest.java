@@ -226,6 +226,7 @@ class HistoryGeneratorTest {
     }
 
     private static List<?> describeDetails(StepDetails details) {
+        ResumePoint point = details.resumePoint();
         return Arrays.asList(
                 details.stepIndex(),
                 details.calleeInput() != null,
@@ -234,7 +235,7 @@ class HistoryGeneratorTest {
                         .toList(),
                 details.callOutcome(),
                 details.output() != null,
-                details.resumePoint() instanceof ResumePoint point
+                point != null
                         ? List.of(
                                 point.owner().getClass(),
                                 point.recordIndex(),

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +51,12 @@ final class ReceiptFile {
 
     byte @Nullable [] readReceipt() {
         ByteBuffer content = readContent();
-        return content == null
-                ? null
-                : Arrays.copyOfRange(content.array(), HEADER_BYTES, HEADER_BYTES + content.getInt(LENGTH_OFFSET));
+        if (content == null) {
+            return null;
+        }
+        byte[] receipt = new byte[content.getInt(LENGTH_OFFSET)];
+        content.get(HEADER_BYTES, receipt);
+        return receipt;
     }
 
     void writeReceipt(byte[] receipt, boolean shouldSync) {
