@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real handlers resume, and real clients repeat commands. The shard of "ledger" is embedded. */
+@SuppressWarnings("UnnecessaryStringBuilder") // A StringBuilder stands for a result that is not plain data.
 class ResumedRequestsTest {
     private static final Field<Long> BALANCE = Field.int64("balance");
     private static final CommandRef<Long, Long> CREDIT = CommandRef.of("ledger", "credit", Long.class, Long.class);
@@ -87,7 +88,7 @@ class ResumedRequestsTest {
                 Caller caller = new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER));
                 long balance = Objects.requireNonNull(
                         ledger.call(caller, CREDIT, "data=" + isData, 5L).output());
-                return isData ? new Receipt(balance) : new Object();
+                return isData ? new Receipt(balance) : new StringBuilder();
             });
             long noise = context.now().toEpochMilli() + context.random().nextInt();
             context.add(BALANCE, noise);
