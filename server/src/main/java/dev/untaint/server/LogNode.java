@@ -34,10 +34,14 @@ public final class LogNode implements AutoCloseable {
     public static final String REPLACED_MESSAGE = "this node has been replaced by ";
 
     private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
+    private static final String UNCONFIRMED_MESSAGE = "no other replica of its group confirms that this spare has"
+            + " replaced a log node; its data_directory may be from an earlier cluster";
     private static final long ROUND_INTERVAL_MILLIS = 1_000;
 
     private enum Role {
         SPARE,
+        /** A spare with a replacement that no peer has reported. */
+        UNCONFIRMED,
         REPLICA,
         REPLACED
     }
@@ -112,7 +116,12 @@ public final class LogNode implements AutoCloseable {
             }
         } else if (cluster.getNode(config.name()) instanceof LogNodeConfig replica) {
             if (replicas == null) {
-                startReplicaRole(replica, table);
+                if (config instanceof LogNodeConfig || monitor.isConfirmedByPeer(config.name(), table)) {
+                    startReplicaRole(replica, table);
+                } else if (role != Role.UNCONFIRMED) {
+                    LOG.info("Waiting for a peer to confirm that {} has replaced a log node", config.name());
+                    startIdleRole(Role.UNCONFIRMED, cluster, UNCONFIRMED_MESSAGE);
+                }
             } else if (!table.equals(appliedTable)) {
                 replicas.applyReplacements(table);
             }

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.replacement.Replacement;
+import dev.untaint.core.replacement.ReplacementTable;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
 import dev.untaint.oracle.Value;
+import dev.untaint.server.replica.ReplacementFile;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +71,34 @@ class ReplicaReplacementTest {
             cluster.applyRepair("attacker");
             assertThat(cluster.readFields("s0", KEY)).containsEntry("note", Value.of("honest"));
             cluster.verifyHistory();
+        }
+    }
+
+    @Test
+    void spareFromEarlierClusterReplacesNoNode() throws Exception {
+        ClusterSpec.Builder spec =
+                ProcessCluster.createRestartSpec().logSpareCount(1).settings(ClusterSpec.DEVELOPMENT_TLS_SETTINGS);
+        try (ProcessCluster cluster = new ProcessCluster(directory, spec)) {
+            LocalCluster nodes = cluster.getNodes();
+            int nodeId = nodes.getClusterFile().getNode("log-0-0").getNodeId();
+            ReplacementTable staleTable =
+                    ReplacementTable.EMPTY.withReplacement(new Replacement(nodeId, 1, "log-spare-0"));
+            var tableFile = new ReplacementFile(Files.createDirectories(cluster.getDataDirectory("log-spare-0")));
+            tableFile.writeTable(staleTable);
+
+            nodes.startNode("log-spare-0");
+            waitForPage(nodes, "log-spare-0", "/health/ready", "earlier cluster");
+            nodes.up(node -> !node.name().startsWith("log-spare"));
+            cluster.runCommand("user", KEY, Op.set("note", "honest"));
+
+            assertThat(cluster.readFields("s0", KEY)).containsEntry("note", Value.of("honest"));
+            for (String nodeName : List.of("log-0-0", "log-0-1", "log-0-2")) {
+                waitForPage(nodes, nodeName, "/health/ready", "\"ready\"");
+                assertThat(cluster.getDataDirectory(nodeName).resolve("replacements"))
+                        .doesNotExist();
+            }
+            waitForPage(nodes, "log-spare-0", "/health/ready", "earlier cluster");
+            assertThat(tableFile.readTable()).isEqualTo(staleTable);
         }
     }
 

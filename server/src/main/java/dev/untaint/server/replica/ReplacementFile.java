@@ -8,15 +8,15 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** A node's copy of the {@link ReplacementTable}, which it needs before it can reach any log. */
-final class ReplacementFile {
+public final class ReplacementFile {
     private final Path file;
 
-    ReplacementFile(Path dataDirectory) {
+    public ReplacementFile(Path dataDirectory) {
         file = dataDirectory.resolve("replacements");
     }
 
     /** A lost copy is empty. The node's peers refuse it until it has learned their table. */
-    ReplacementTable readTable() throws IOException {
+    public ReplacementTable readTable() throws IOException {
         try {
             return SnapshotFiles.read(file, ReplacementTable.class);
         } catch (NoSuchFileException | CorruptStateException _) {
@@ -24,7 +24,7 @@ final class ReplacementFile {
         }
     }
 
-    void writeTable(ReplacementTable table) throws IOException {
+    public void writeTable(ReplacementTable table) throws IOException {
         Path temporaryFile = file.resolveSibling("replacements.tmp");
         SnapshotFiles.write(temporaryFile, ReplacementTable.class, table);
         DurableFiles.publishPath(temporaryFile, file);

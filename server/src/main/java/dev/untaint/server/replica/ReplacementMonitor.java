@@ -26,10 +26,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the {@link ReplacementTable} of a log node or a spare. Each round probes the spares and the node's group, or
- * the metadata group if it has none, and merges their tables. The metadata group's leader probes all nodes, and
- * proposes the replacements. A table takes effect only once it is fsynced. One thread at a time runs rounds, and any
- * may read.
+ * Keeps the {@link ReplacementTable} of a log node or a spare. Each round probes the spares, the node's group and the
+ * metadata group, and merges their tables. The metadata group's leader probes all nodes, and proposes the replacements.
+ * A table takes effect only once it is fsynced. One thread at a time runs rounds, and any may read.
+ *
+ * <p>A spare's disk may be from an earlier cluster. So the table of a spare that is unused according to this node is
+ * merged only if a majority of that spare's group reports its replacement.
  */
 public final class ReplacementMonitor implements AutoCloseable {
     public static final String REPORT_PATH = "/health/replica";
@@ -42,6 +44,7 @@ public final class ReplacementMonitor implements AutoCloseable {
     private final ClusterFileWatcher watcher;
     private @Nullable NodeProber prober;
     private ReplacementPlanner planner = new ReplacementPlanner();
+    private Map<String, NodeReport> lastReports = Map.of();
     private volatile ReplacementTable table;
     private volatile List<String> unreachableNames = List.of();
 
@@ -83,7 +86,11 @@ public final class ReplacementMonitor implements AutoCloseable {
         unreachableNames = targets.keySet().stream()
                 .filter(name -> !reports.containsKey(name))
                 .toList();
-        mergeTable(reports.values().stream().map(NodeReport::table).reduce(table, ReplacementTable::merge));
+        lastReports = reports;
+        mergeTable(reports.values().stream()
+                .filter(report -> isTrusted(report, cluster))
+                .map(NodeReport::table)
+                .reduce(table, ReplacementTable::merge));
         if (isLeader) {
             var round = new ReplacementPlanner.Round(
                     probedTable,
@@ -96,12 +103,31 @@ public final class ReplacementMonitor implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns whether, in the last round, another replica of its group reported the replacement that {@code spareName}
+     * has in {@code claimedTable}. Only the thread that runs rounds may call.
+     */
+    public boolean isConfirmedByPeer(String spareName, ReplacementTable claimedTable) {
+        Replacement replacement = claimedTable.findBySpare(spareName);
+        return replacement != null
+                && getClusterFile(claimedTable).getLogNodes(NodeIds.getGroup(replacement.nodeId())).stream()
+                        .filter(peer -> !peer.name().equals(spareName))
+                        .map(peer -> lastReports.get(peer.name()))
+                        .anyMatch(report ->
+                                report != null && report.table().replacements().contains(replacement));
+    }
+
     @Override
     public void close() {
         watcher.close();
         if (prober != null) {
             prober.close();
         }
+    }
+
+    private boolean isTrusted(NodeReport report, ClusterFile cluster) {
+        return cluster.getSpareNodes().stream().noneMatch(spare -> spare.name().equals(report.name()))
+                || isConfirmedByPeer(report.name(), report.table());
     }
 
     private Map<String, NodeConfig> selectTargets(ClusterFile cluster, boolean isLeader) {
@@ -112,6 +138,7 @@ public final class ReplacementMonitor implements AutoCloseable {
                 .orElse(NodeIds.METADATA_GROUP);
         Map<String, NodeConfig> targets = new LinkedHashMap<>();
         (isLeader ? cluster.getLogNodes() : cluster.getLogNodes(group)).forEach(node -> targets.put(node.name(), node));
+        cluster.getLogNodes(NodeIds.METADATA_GROUP).forEach(node -> targets.put(node.name(), node));
         watcher.getCurrent().getSpareNodes().forEach(node -> targets.put(node.name(), node));
         return targets;
     }
