@@ -113,8 +113,8 @@ final class Appender {
 
     private void startMemTable(int requiredBytes) {
         long preferredBytes = Math.max(MIN_MEM_TABLE_BYTES, 4L * table.getUsedCapacityBytes());
-        table = new MemTable(
-                table.getEndOffset(), (int) Math.max(requiredBytes, Math.min(preferredBytes, maxMemTableBytes)));
+        table = new MemTable(table.getEndOffset(), (int)
+                Math.max(requiredBytes, Math.min(preferredBytes, HistoryOptions.limitToHeap(maxMemTableBytes))));
         nextBoundaryOffset = 0;
         updateRangeEnd();
         catalog.addMemTable(table);

@@ -33,7 +33,7 @@ final class Sealer implements AutoCloseable {
         this.catalog = catalog;
         this.directory = directory;
         this.indexer = indexer;
-        this.maxMemTableBytes = maxMemTableBytes;
+        this.maxMemTableBytes = HistoryOptions.limitToHeap(maxMemTableBytes);
         this.worker = new Worker("history-sealer", this::sealOldest, failureListener);
     }
 
