@@ -4,7 +4,8 @@ Made by a model that had written none of the code, once for 0.1.0 and again afte
 durability, exactness, exactly-once compensation, atomic visibility or the effect report.** The second check found two availability
 regressions, both now fixed. The goal of 80% goodput under overload is still missed.
 A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `c4def09`.
-A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, of which four are confirmed fixed.
+A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, all now confirmed fixed.
+A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which one is confirmed fixed.
 
 ## What is promised, and how it was checked
 
@@ -269,3 +270,95 @@ Each describes a wrong result, a loss or a leak under default settings, in the d
 | admin API | `exposed` may list a query that got no response. A command without its root record escapes a selector with `service` or `handler`. The audit log drops all but 100,000 entries. |
 | internals | A selector that matches one descendant of an original marks all descendants of its resubmission. A plan beyond the memory budget resubmits nothing. |
 | operations, storage | A move or split never returns all disk space. Set-aside data, and some quarantined data, is never deleted. |
+
+## The check of failover and resumption
+
+Made by another model that had written none of the code. It checked all that the fourth check did, **without the tolerance for interrupted children**, and these promises.
+
+| promise | source | checked in the record |
+|---|---|---|
+| A key has one owner, and no read is stale | [Placement](../docs/placement.md) | Each acknowledged increment of a counter returns a new value, above all that were returned before it was sent. No query returns less. Each position has one step. |
+| Each step of a child, or of a repeated command, runs exactly once | [Resumption](../docs/resumption.md) | The history and the final state have each step once. No request is left pending or interrupted. |
+| A repetition gets the first response | the same | The same id and results; 400 for another body; 409 once it is undone. The numbers that callees drew have no gap or duplicate. |
+| A new run repeats no effect | the same | An effect has a second id only if the first was compensated. |
+| Keys are served again in 2 s, or in 4 s if their log leader failed too | the goal | The longest time without an acknowledged increment, per shard. |
+| Only requests in flight fail, and none that is repeated with its key | [Placement](../docs/placement.md) | Each failure, with its process and the time at which it was sent. |
+| A rolling restart fails nothing, and delays nothing by over 500 ms | the same, and the goal | The same, with latencies. |
+| A spare replaces a lost log node, which never serves again | [Spares](../docs/spares.md) | All checks, after a replacement and a further power loss. |
+
+### Method of the fifth check
+
+Half of the recorder's commands now have an idempotency key. They are repeated until they end, a tenth of the attempts twice at once, and some again much later.
+A second, open-loop client increments and reads one counter per shard every 50 ms, through each process in turn. It reaches both sides of every partition, and keeps calling paused processes.
+The verifier found each of 12 planted errors. Nine new scenarios take keys through expiry, splits, empty disks and resubmission, add a service under a containment, and bring back a replaced log node with an old peer.
+
+A cluster has 2 log groups on three machines, 9 shards on three, and 2 spares on one, with a replacement timeout of 25 s. It gets about 700 requests/s, far below its capacity.
+The machines are virtual, have 4 cores, and differ in speed by up to a factor of 2. The nodes use only the first JIT compiler. Each run was made once.
+
+| commit | where | faults | requests | repairs | failovers | result |
+|---|---|---|---|---|---|---|
+| `a9e16645` | 1 machine | 10 process and disk faults | 47,072 | 8 | 5 | Pass |
+| `4b36e157` | 1 machine | 21 of those, with splits and moves; in another run, a log host's and a service host's nodes killed for good | 143,060 | 16 | 8 | Finding 8 |
+| `dff3f142` | 1 machine | 61 in two runs, one with splits and moves | 160,849 | 20 | 38 | Pass |
+| `4887cdcc` | 8 machines | 4 power losses, 2 pauses, 5 partitions of which 3 were one-way, 2 slow disks, a rolling restart, and a log and a service machine destroyed | 267,201 | 1, afterwards | 35 | Pass |
+| `4887cdcc` | 8 machines | The same, six of them just after a poll showed `staging`, `fencing` or a resubmission | 252,612 | 34 | 36 | Pass |
+| `4887cdcc` | 8 machines | Power loss of single hosts and of all, old, empty, slow and unmounted disks, partitions, and a replaced log machine that returns | 270,141 | 14 | 20 | Pass; finding 11 |
+| `4887cdcc` | 8 machines | A log and a service machine destroyed, and nothing else | 52,966 | 1, afterwards | 3 | Pass |
+
+| also on `4887cdcc` | result |
+|---|---|
+| The 26 scripts of the known cases, and the 44 scenarios | Pass, so findings 6 and 7 are fixed |
+| Untainted throughput on 7 saturated cores (finding 2) | 86%, 79% and 102%; the repairs took 40 to 52 s |
+| The earlier checker, seeds 14321-14324 and 14331-14334 | 4 of 4 pass without faults, and 3 of 4 with 28 faults each (finding 10) |
+| The simulator: 8,000 seeds from 14,000,000, and 2,000 with growth from 14,100,000 | One fails (finding 9) |
+
+On `d7520304`, a cluster of `bc612d4` was killed with a plan, a containment and pending children, started on the new build, and then repaired and resubmitted after a failover. It passed.
+
+Not checked: peak load, a thousand shards, large stores, closures that spill, TLS, embedded and joined processes, drains, diverging handlers, `callOverHttp`, clock jumps, overload and the console.
+Page repair has only one scenario.
+
+### Time without service
+
+On `4887cdcc`, on separate machines. The figures are for the slowest shard of each fault.
+
+| fault | seconds | goal |
+|---|---|---|
+| A service machine loses power, is paused, or is cut off in one or both directions | 1.4-1.6 | 2: met |
+| The same, with a log machine | 1.4-3.0 | 4: met |
+| A service machine and a log machine are destroyed | 2.4 | 4: met |
+| A log leader's machine alone | 0.6-1.3 | 2: met |
+| A log leader's disk at 20 operations/s, for 10 s | Up to 2.3, repeatedly. Requests took up to 4.7 s, and none failed. | |
+| A second log machine loses power before the spare has caught up | 8.6, until it was back | |
+| All machines lose power, and start after 3 s | 11.4-11.8 | |
+
+No command with an idempotency key failed, although 497 had an attempt with an unknown outcome. With only one service machine down, the requests that failed on the other machines had been sent within 0.2 s of the fault,
+except three under a one-way partition. A machine that is cut off answers its own clients with 500 or 503 for as long as that lasts.
+Neither rolling restart failed a request, apart from refused connections. The slowest increment or query took 485 ms without repairs, and **559 ms** with them, when 4 of 26,035 missed the goal.
+
+### Findings of the fifth check
+
+| # | rule | finding | outcome |
+|---|---|---|---|
+| 8 | B, F | The list of children lacked every shard that was away from its home process, except on that shard's log leader, and dismissals got 503. Only a leader knew the owners. | Fixed in `7fd9eb7b`, and reproduced before and after |
+| 9 | Effects | An owner was paused past its lease while it waited for the record of an attempt. It then got the old acknowledgement and executed the effect, which the new owner had executed and compensated. Seed 14004183. | Open |
+| 10 | History | A command had two request ids, of which the first had only a read. After a handover, its process forwarded it again although it had recorded a step. No value was wrong. The cause was found by reading. | Open |
+| 11 | F | While all log volumes were unmounted and the groups had stopped, the admin API answered 404 for an existing repair, instead of 503. | Open |
+
+One build of the AOT cache failed, because a port that its training run had chosen was taken meanwhile. The command said so, and the nodes started.
+
+Two mistakes were the check's. The verifier counted a counter's increments by shard, and missed them all after a split. And in the runs with 20 faults, the destroyed service machine no longer owned a shard,
+after it had failed three times. The run with no other fault made up for that.
+
+### Tests changed since the fourth check
+
+From `ff3051a` to `d7520304`, each changed test is as strict as before, except these. `ExactlyOnceInvariant` now requires a cause for each refusal, which removes the weakness noted above.
+
+| test | change | verdict |
+|---|---|---|
+| `DurabilityInvariant`, `ChildCallsTest` | No longer compare the interrupted children with their list. | Stricter: `ResumptionInvariant` accepts no interruption. |
+| `CommitCountTest` | A command with a key waits for up to 27 commits. One shape went from 14 to 25. | Follows `4b36e157`, and costs latency. |
+| `MemoryBudgetTest` | A closure beyond the budget must finish, where it had to be refused. | Follows the spill. |
+| `ContainmentHoldTest` | The effect that is tainted late now belongs to a second request. | Justified: the first request's own effect is now held, and has new tests. |
+| `ReportGapsTest` | Prevents a failover. | Justified, since it needs a shard that is down. |
+| `WaitingChildrenTest` | A silent callee may get each call once, instead of none. | Follows the removal of the links. |
+| `ClusterFileTest`, `StepFormatTest`, `CallsTest` | Accept an added service, other bytes of an unreleased format, and one more record. | Follow the features. |
