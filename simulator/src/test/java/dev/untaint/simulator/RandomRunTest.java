@@ -13,6 +13,12 @@ class RandomRunTest {
     private static final int SEED_COUNT = 2_000;
 
     @Test
+    void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
+        assertThat(new RandomRun(14_004_183, RandomRun.Scale.SMALL, null).run().violations())
+                .isEmpty();
+    }
+
+    @Test
     void everyPromiseHoldsForEverySeed() {
         List<RunResult> results =
                 SimulatorMain.runSeeds(0, SEED_COUNT, RandomRun.Scale.SMALL).toList();

@@ -63,6 +63,7 @@ final class RequestForwarder {
         if (local != null && local.shard.isServing()) {
             local.shard.submit(request, response -> {
                 if (response.output().outcome() == Outcome.UNAVAILABLE
+                        && mayRepeat(request, response.requestId())
                         && !local.shard.isServing()
                         && !local.isStopping()) {
                     forward(
@@ -81,6 +82,11 @@ final class RequestForwarder {
         } else {
             forward(request, owner.id(), onResponse);
         }
+    }
+
+    /** A command that has an id may have recorded reads, and a repetition would be a second request in the history. */
+    private static boolean mayRepeat(IngressRequest request, long requestId) {
+        return requestId == Ids.NONE || Ids.isQuery(requestId) || request.idempotencyKey() != null;
     }
 
     private void forward(IngressRequest request, int ownerId, Consumer<IngressResponse> onResponse) {

@@ -376,14 +376,18 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
         entry.state = State.ATTEMPTING;
         attempting.add(entry);
+        session.stream.awaitDurable(entry.spillPosition, () -> executeIfOwner(entry));
+    }
+
+    /** After a pause, another owner may have executed and compensated the effect before the acknowledgement is read. */
+    private void executeIfOwner(PendingEffect entry) {
+        if (!session.stream.hasLease(context.getMonotonicMillis())) {
+            session.execute(() -> endAttempt(entry, false));
+            return;
+        }
         Op.Emit emit = entry.stored.emit();
-        session.stream.awaitDurable(
-                entry.spillPosition,
-                () -> context.code.executeEffect(
-                        entry.id,
-                        emit.type(),
-                        emit.payload(),
-                        session.guard(succeeded -> endAttempt(entry, succeeded))));
+        context.code.executeEffect(
+                entry.id, emit.type(), emit.payload(), session.guard(succeeded -> endAttempt(entry, succeeded)));
     }
 
     private void endAttempt(PendingEffect entry, boolean succeeded) {
