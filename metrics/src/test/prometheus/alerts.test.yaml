@@ -73,7 +73,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a}
             exp_annotations:
-              summary: 'A crash has cut off a child request that a sent. `untaint children list` names it.'
+              summary: 'A child request or a repeated command of a cannot be resumed. `untaint children list` names it.'
   - interval: 1m
     input_series:
       - {series: 'untaint_blocked_sends{instance="a"}', values: '1x20'}
