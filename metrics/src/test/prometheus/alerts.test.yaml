@@ -157,3 +157,27 @@ tests:
           - exp_labels: {instance: a}
             exp_annotations:
               summary: 'The certificate of a expires within 21 days. `untaint tls create` renews it.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_unserved_shards{instance="a"}', values: '0x4 1x15'}
+      - {series: 'untaint_unserved_shards{instance="b"}', values: '0x20'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: UntaintShardUnserved, exp_alerts: []}
+      - eval_time: 6m
+        alertname: UntaintShardUnserved
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'No process serves a shard. `untaint cluster status` names it.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_shards_without_standby{instance="a"}', values: '1x20'}
+      - {series: 'untaint_shards_without_standby{instance="b"}', values: '0x12 1x7'}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: UntaintShardWithoutStandby, exp_alerts: []}
+      - eval_time: 16m
+        alertname: UntaintShardWithoutStandby
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'A shard could not fail over at once. Its service may need another process.'
