@@ -5,7 +5,7 @@ durability, exactness, exactly-once compensation, atomic visibility or the effec
 regressions, both now fixed. The goal of 80% goodput under overload is still missed.
 A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `c4def09`.
 A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, all now confirmed fixed.
-A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which one is confirmed fixed.
+A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which three have fixes. Its last commit is `f8de89b9`.
 
 ## What is promised, and how it was checked
 
@@ -304,6 +304,7 @@ The machines are virtual, have 4 cores, and differ in speed by up to a factor of
 | `4887cdcc` | 8 machines | The same, six of them just after a poll showed `staging`, `fencing` or a resubmission | 252,612 | 34 | 36 | Pass |
 | `4887cdcc` | 8 machines | Power loss of single hosts and of all, old, empty, slow and unmounted disks, partitions, and a replaced log machine that returns | 270,141 | 14 | 20 | Pass; finding 11 |
 | `4887cdcc` | 8 machines | A log and a service machine destroyed, and nothing else | 52,966 | 1, afterwards | 3 | Pass |
+| `f8de89b9` | 8 machines | A rolling restart of the services, 2 pauses, a one-way partition, a slow disk, a power loss, and a log and a service machine destroyed | 124,360 | 10 | 19 | Pass |
 
 | also on `4887cdcc` | result |
 |---|---|
@@ -311,6 +312,9 @@ The machines are virtual, have 4 cores, and differ in speed by up to a factor of
 | Untainted throughput on 7 saturated cores (finding 2) | 86%, 79% and 102%; the repairs took 40 to 52 s |
 | The earlier checker, seeds 14321-14324 and 14331-14334 | 4 of 4 pass without faults, and 3 of 4 with 28 faults each (finding 10) |
 | The simulator: 8,000 seeds from 14,000,000, and 2,000 with growth from 14,100,000 | One fails (finding 9) |
+
+`f8de89b9` adds the fixes of findings 9 and 10. On it, the scripts, the scenarios and the same 10,000 seeds passed. So did the checker, twice without faults and four times with them, seed 14331 included.
+One saturated run kept 89%. Failovers took 1.4-1.7 s, and 2.4 s with a log machine.
 
 On `d7520304`, a cluster of `bc612d4` was killed with a plan, a containment and pending children, started on the new build, and then repaired and resubmitted after a failover. It passed.
 
@@ -340,8 +344,8 @@ Neither rolling restart failed a request, apart from refused connections. The sl
 | # | rule | finding | outcome |
 |---|---|---|---|
 | 8 | B, F | The list of children lacked every shard that was away from its home process, except on that shard's log leader, and dismissals got 503. Only a leader knew the owners. | Fixed in `7fd9eb7b`, and reproduced before and after |
-| 9 | Effects | An owner was paused past its lease while it waited for the record of an attempt. It then got the old acknowledgement and executed the effect, which the new owner had executed and compensated. Seed 14004183. | Open |
-| 10 | History | A command had two request ids, of which the first had only a read. After a handover, its process forwarded it again although it had recorded a step. No value was wrong. The cause was found by reading. | Open |
+| 9 | Effects | An owner was paused past its lease while it waited for the record of an attempt. It then got the old acknowledgement and executed the effect, which the new owner had executed and compensated. Seed 14004183. | Fixed in `20835c28`, and the seed passes. A pause just after the lease check can still do this, so a receiver must keep the id of a compensated effect. A compensator has no such check. |
+| 10 | History | A command had two request ids, of which the first had only a read. After a handover, its process forwarded it again although it had recorded a step. No value was wrong. The cause was found by reading. | `20835c28` answers 503 instead. It did not recur, but it depends on timing, and no test reproduces it. |
 | 11 | F | While all log volumes were unmounted and the groups had stopped, the admin API answered 404 for an existing repair, instead of 503. | Open |
 
 One build of the AOT cache failed, because a port that its training run had chosen was taken meanwhile. The command said so, and the nodes started.
