@@ -9,8 +9,8 @@
   <artifactId>untaint-cli</artifactId>
   <description>The untaint command.</description>
   <properties>
-    <!-- Its tests mostly wait for leases and elections. One JVM on 2 cores, and four on 32. -->
-    <forkCount>0.125C</forkCount>
+    <!-- Its tests mostly wait for leases and elections. One JVM on 2 cores, and eight on 32. -->
+    <forkCount>0.25C</forkCount>
   </properties>
   <dependencies>
     <dependency>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>untaint-core</artifactId>
   <description>Records, the tracer, and the state machines of shard, group and coordinator, without I/O.</description>
+  <properties>
+    <!-- Most other modules wait for these tests. One JVM on 2 cores, and four on 32. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

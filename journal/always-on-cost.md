@@ -123,3 +123,34 @@ Every hand-off waits about 0.15 ms for a core. Turns of 1 ms shorten the first t
 Its repair had not finished after 40 s, and blocked later repairs. The tracer cached the parsed operations, but still copied the whole record
 for each field to read its header: 55% of the log nodes' samples. With the header cached too, three such keys take 3.4 s. The cache holds
 524,288 operations, so a key with more than five such steps in one fold would be slow again; we did not measure that.
+
+## The regression after `bc612d4`
+
+With timelines, snapshots, standbys and resumable child requests, `medium.yaml` used 103 µs per call instead of 94, and loaded its history in 86 s instead of 59.
+These are the cores that each kind of thread used in 18 s of its live traffic, as medians of 3 alternating runs on an idle 32-core machine. A tenth of a core is 1 µs per call.
+
+| threads | `bc612d4` | `65a2b96f`, with the two changes below | cause |
+|---|---|---|---|
+| snapshots, with their RocksDB | 0 | 0.35 | new |
+| sealer | 0.04 | 0.21 | timelines, step columns and zstd |
+| mergers | 0.20 | 0.13 | They run in bursts, so a window does not measure them. |
+| log nodes' loops and compilers | 0.59 | 0.70 | |
+| Raft | 1.13 | 1.16 | |
+| shards' loops | 6.22 | 6.31 | |
+| shards' background threads | 0.29 | 0.41 | the journal of resumable calls, and standbys' stores |
+| µs per call: shards, log nodes | 72.4, 20.2 | 75.7, 26.8 | |
+| loading the history, s | 62 | 82 | |
+
+The changes followed a profile of one run on a busy machine. **They won back little:** the earlier series had 75.7, 27.7 and 86 s, on another machine.
+
+| finding | change | effect |
+|---|---|---|
+| The snapshotter was 9.6% of the log nodes' samples, and a third of that was sorting. Most mutations create and delete a send, a marker or a journal entry. | It deduplicates by hash, and omits the tombstone of a key above all stored keys of its table. | From 1.85 to 1.33 times the sealer's time, on two different machines. What remains is half decoding and encoding, and a third RocksDB. |
+| Reads of the journal were 14% of a ledger shard's samples, or 23% of its loop. Nearly all miss. | A call whose id exceeds all stored ones needs no read, nor does the test whether a call is open. | Not measured alone. |
+| Sealing and merging were 10%, and no method had more than a tenth of that. | none | |
+
+No thread that serves calls used half a core while the history loaded, so the closed loop waits for commits and for cores. From 38 to 46 s into it, the new
+structures took 2.5 cores, and the log nodes' background pools 4.1 instead of at most 0.6. That is when the followers [warm up their tracers](tracer-warm-up.md), which we
+suspect and did not confirm. A resumable child request also waits for more commits.
+
+Not tried: snapshots on one replica only, which would save 2.3 µs per call, but each replica needs its own to expire records and to serve a rebuild as leader.

@@ -4,8 +4,8 @@
 162 million commands, about 1.7 billion steps and 4 billion reads by queries. Loading it over HTTP takes hours, and the oracle, at about 40 bytes per
 step, does not fit one machine. All local figures here are from a 32-core machine at a load average of 20 to 75.
 
-**Result.** The benchmark exists and is verified at a twentieth of the size. The one run at full size **has no verdict**, and missed the time by
-a factor of 6. The explosion and `distributed.yaml` were not run again.
+**Result.** [A verified run](#the-verified-runs) undid the incident in 8.4 s, against a target of 5. [The first run](#the-run-at-full-size) had taken 31 s, and has no verdict.
+The explosion and `distributed.yaml` are verified too, and also miss their targets.
 
 ## Before the redesign
 
@@ -38,6 +38,8 @@ therefore cannot have a row for each. That run was not cold: see [eviction](#evi
 - The generator repeats the rule for which steps get a record. `HistoryGeneratorTest` compares it with a live cluster's records, and caught a missing `CodeDeployed`.
 
 At full size, a 4-core log machine took 374 to 826 s, with a median of 625. That **misses** the aim of a few minutes. A replica had 9.0 to 11.9 GiB.
+The verified run's took 424 to 799 s, with a median of 588. The profile is flat: about half is the handlers, the commit and the collector, which every machine repeats for
+all groups, and a quarter is storage.
 
 ## Eviction
 
@@ -94,3 +96,51 @@ The first round took 27.7 s, and all that follows it 3 s. Its phases on the 24 l
 **What went wrong.** The cluster, with a second set of machines for the explosion and `distributed.yaml`, was left unattended for about 15 minutes. The remaining machine time covered
 one run, so the second set was released with its histories generated. The release of the first was scheduled for the end of that time, and came some seconds too early.
 Print the oracle's verdict as soon as it is known.
+
+## Making the runs repeatable
+
+- **No placement by hand.** Every service has at least two shards, and hosts are assigned round robin. Round robin over the log groups leaves the fee counter's at 1.75 times
+  the mean. `StreamBalancer` runs 150,000 commands in memory, weighs each stream, and moves 17 of 336, after which no group exceeds 1.11. Only `bench` does that:
+  the other commands do not know the workload.
+- **Warm JVMs, without a rehearsal.** Live traffic runs for 60 s. The plan and summary that a responder would review also compile the tracer, so the log nodes
+  restart after them and get another 60 s. CPU per call was 219 µs, against 445 after 15 s. The shards are not restarted, and have evaluated the summary's rules.
+- **Unattended.** One script on each host generated, started, measured and stopped the three runs in turn, and was first run on loopback addresses at a small size. The second
+  set of log machines generated its history during the first run. All three took 419 core-hours.
+
+## The verified runs
+
+[Performance](../docs/performance.md#repairs-under-load) has the method and the results. These are the seconds of the first round on the 24 leaders, as median and maximum:
+
+| phase | `incident` | `distributed` | `explosion` |
+|---|---|---|---|
+| `add_members` | 0.37, 0.60 | 0.27, 0.36 | 3.1, 5.7 |
+| `load_members` | 1.06, 1.60 | 0.35, 0.46 | 3.1, 4.8 |
+| `register_writes` | 0.19, 0.25 | 0.12, 0.17 | 1.5, 2.8 |
+| `find_timelines` | 0.97, 1.43 | 0.11, 0.16 | 1.7, 3.9 |
+| `fold_new_fields` | 1.33, 1.97 | 0.16, 0.25 | 2.0, 4.8 |
+| `fold` | 0.44, 0.71 | 0.19, 0.32 | 3.2, 5.8 |
+| `build_feeds` | 0.08, 0.19 | 0.05, 0.08 | 1.3, 3.7 |
+| idle | 0.97, 3.06 | 0.36, 0.46 | 9.7, 15.3 |
+| **the plan** | 5.8 | 1.7 | 27.9 |
+| **further rounds and the fence** | 0.7 | 0.8 | 2.3 |
+| **the sweep** | 2.0 | 1.8 | 26.4 |
+
+**The incident** is now balanced: the slowest leader was busy for 5.6 s, and the median one for 4.7. The tracers alone [need 2.0 to 2.7 s](bulk-reads.md) on such machines. In five
+seconds of the slowest leader's profile, the pool with the tracer had 52% of the samples, the optimizing compiler 20%, and the event loop and Raft 21%. The network's tunnel is another
+process. The 192 cores of the followers do not trace, and are the next thing to use. Even an instant plan would leave 2.7 s.
+
+The plan before the restart took 7.2 s, because one leader was busy for 6.8 s, and the typical one for 4.
+
+**`distributed`** spends more time after the plan than in it. The ledger's slowest shards swept for 0.9 to 1.2 s. One process took 1.75 s: it owned two shards, and gave
+more than half of that time to live calls.
+
+**The explosion** has three causes.
+
+- 24.3 of 36.5 million fields are in the 12 shards of `order`. Eleven swept for 10.2 to 15.5 s, of which 4.9 to 7.1 s were the sweep's work on the event loop. The twelfth took 26.2 s,
+  on a machine that was 4 to 14% idle and lost 12% to its host. No other shard took more than 5.5 s. The profile's shard counts follow the live load. We did not try more shards.
+- The leaders were busy for 12 to 26 s.
+- Group 21 elected another leader about 4 s into the trace, which started that group's work again. We did not find out why. The others continued.
+
+It is only 7 s faster than [the earlier run](earlier-measurements.md#the-incident-at-peak-load), whose history was cached: the plan fell from 43.9 s, and the sweep rose from 15.8 s.
+It takes 13 times as long as `distributed`, for 12 times the members. Listing its members' ids takes one thread 22 s, mostly to encode JSON, before the first byte is sent.
+Its `history_bytes_read_per_member` was negative: the nodes read faster in the seconds after the eviction than during the repair.

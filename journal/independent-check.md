@@ -6,6 +6,7 @@ regressions, both now fixed. The goal of 80% goodput under overload is still mis
 A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `c4def09`.
 A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, all now confirmed fixed.
 A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which three have fixes. Its last commit is `f8de89b9`.
+A [sixth](#the-check-of-replay) covers replay, up to `6b8b1f48`. **It left one wrong value and eight failing simulator seeds open.**
 
 ## What is promised, and how it was checked
 
@@ -346,7 +347,7 @@ Neither rolling restart failed a request, apart from refused connections. The sl
 | 8 | B, F | The list of children lacked every shard that was away from its home process, except on that shard's log leader, and dismissals got 503. Only a leader knew the owners. | Fixed in `7fd9eb7b`, and reproduced before and after |
 | 9 | Effects | An owner was paused past its lease while it waited for the record of an attempt. It then got the old acknowledgement and executed the effect, which the new owner had executed and compensated. Seed 14004183. | Fixed in `20835c28`, and the seed passes. A pause just after the lease check can still do this, so a receiver must keep the id of a compensated effect. A compensator has no such check. |
 | 10 | History | A command had two request ids, of which the first had only a read. After a handover, its process forwarded it again although it had recorded a step. No value was wrong. The cause was found by reading. | `20835c28` answers 503 instead. It did not recur, but it depends on timing, and no test reproduces it. |
-| 11 | F | While all log volumes were unmounted and the groups had stopped, the admin API answered 404 for an existing repair, instead of 503. | Open |
+| 11 | F | While all log volumes were unmounted and the groups had stopped, the admin API answered 404 for an existing repair, instead of 503. | Fixed later, and not checked independently: the coordinator refuses admin calls while group 0 is stopped or unchecked. |
 
 One build of the AOT cache failed, because a port that its training run had chosen was taken meanwhile. The command said so, and the nodes started.
 
@@ -366,3 +367,107 @@ From `ff3051a` to `d7520304`, each changed test is as strict as before, except t
 | `ReportGapsTest` | Prevents a failover. | Justified, since it needs a shard that is down. |
 | `WaitingChildrenTest` | A silent callee may get each call once, instead of none. | Follows the removal of the links. |
 | `ClusterFileTest`, `StepFormatTest`, `CallsTest` | Accept an added service, other bytes of an unreleased format, and one more record. | Follow the features. |
+
+## The check of replay
+
+This covers `346f68fe` to `6b8b1f48`. All recorded runs on the last commit pass. **Findings 16 and 17 were open at its end.**
+
+| promise | source | check |
+|---|---|---|
+| Each field has its value in the corrected history | [Guarantees](../docs/guarantees.md#replays) | A serial model gives each repair's changes, the values that each later step sees, and the final state. |
+| An honest request is removed only if a pass stops it, and is listed with the reason | [Replay](../docs/replay.md#stops) | Each reported stop must occur in a pass of the model, and the last pass must have none. |
+| A removal is closed and justified, also after a replay | [Guarantees](../docs/guarantees.md#promises) | Both bounds, on the corrected history. |
+| Resubmit and revert restore the right requests, and pinned fields keep their writes | [Replay](../docs/replay.md#resubmit-and-revert), [Effects](../docs/effects.md#pinned-fields) | The model keeps the set of removed requests itself. |
+| Each step and each child runs once, a child with its corrected input | [Resumption](../docs/resumption.md) | Each child's first step consumes one send of the corrected history, and none is left. |
+| Each emit has one effect, executed, held or listed as its status says | [Effects](../docs/effects.md#pairing) | The reports, the model's emits and the sink's record. |
+| A reconciler runs once, before its key's other steps. A result is stored once. | [Effects](../docs/effects.md#reconcilers) | The same, and each seller's paid, held and payable money against the credits. |
+| No mix, no stale read, and a repeated key gets the corrected response | [Guarantees](../docs/guarantees.md) | Each response must equal the model's in its epoch. |
+| A key has one owner, also after a spare has replaced a log node | [Placement](../docs/placement.md), [Spares](../docs/spares.md) | The fifth check's linearizable counters. |
+
+### Method of the sixth check
+
+The model is written in Python from the specification, and shares no code with the product or its oracle. It runs `script`, and a shop on the public SDK with JSON records,
+read-modify-write, an order counter, tokens, reordered and parallel calls, and payouts with a reconciler and a result. Traffic is divided into tenants with their own keys.
+A tenant with repairs gets up to six random ones, with containments, cancelled plans and releases. The sink delays 4% of its responses, and fails 4%. The verifier found each of 23 planted errors, on the first record.
+
+No public call returns a step's timestamp, so these runs replace one class, `HistoryJson`, with one that also exports timestamps, inputs and outcomes.
+**The model takes the product's timestamps as given**, and checks only their order within a shard. That is why it cannot see finding 16.
+
+The separate machines are virtual, and differ in speed by up to a factor of 2. They got about 1,700 requests/s. Their 15 faults: power loss of single hosts and of all, two wiped disks, two pauses of 6 s,
+four partitions of which three were one-way, two slow disks, a clock an hour ahead, and a log and a service machine destroyed. Each run was made once.
+
+| commit | where | faults | requests | repairs | result |
+|---|---|---|---|---|---|
+| `e933743c` to `e97ce421` | 1 busy machine, 11 runs | 142, with splits and moves | | 608 | Findings 18 and 19 |
+| `53b42401` | 8 machines | 11 | 435,790 | 60 | Finding 15 |
+| `6b8b1f48` | 8 machines, all kinds of repair | 15, with 39 failovers | 547,594 | 62 | Pass |
+| `6b8b1f48` | 8 machines, removals | 15, with 38 failovers | 584,417 | 145 | Pass |
+| `6b8b1f48` | 1 machine, 3 runs | 45, with splits | 505,352 | 141 | Pass |
+| `6b8b1f48` | 1 machine, the fifth check's recorder | 26, with splits and moves | 76,470 | 19 | Pass |
+
+| also on `6b8b1f48`, without that class | result |
+|---|---|
+| The earlier checker | 4 of 4 pass without faults, and 6 of 6 with 28 faults each |
+| The scripts of the known cases, without that for overload | 27 of 27 pass. The one that used the old resubmission's options was rewritten. The saturated repair kept 72%, in one run. |
+| 55 scenarios, one of them with the shop and that class | 53 pass. One is finding 16. One expects the effect of a new child to be held, which the specification does not ask. |
+| The simulator, removals: 4,000 seeds from 153,000,000, and 1,000 with growth from 153,100,000 | Pass |
+| The simulator, all repairs: 2,000 each from 153,300,000 and 153,400,000, and 1,000 with growth from 153,200,000 | **Eight fail** (finding 17) |
+
+Not checked: peak load, throughput during a replay, `blocked` in a replay, `exposed` after one, the order of ties in a pairing, `callOverHttp`, deployments between repairs, failing reconcilers and compensators, `accept-loss` after a replay,
+TLS, embedded shards and the console. The bulk tracer had one closure of 30,000 after a restart, and nothing confirmed that its reads were direct.
+
+### Findings of the sixth check
+
+| # | finding | outcome |
+|---|---|---|
+| 12 | A callee whose last step had no operation replied before that record was durable. After its crash, a replay removed the acknowledged request as `record_incomplete`. | Fixed in `b968e9ee` |
+| 13 | A rerun's new sequential calls took quadratic time: 53 s for 1,000, and 5,000 were not done after 180 s. | Fixed in `84342c66` for equal replies only |
+| 14 | Steps of `bc612d4` were named by their position alone. Equal positions on two shards cancelled a replay, and any removal on the engine. | Fixed in `8a5ce597` |
+| 15 | **An effect was executed twice.** A running child was aborted by a removal, or with its sender. A resubmit or revert delivered it again, and it repeated its effects under new ids. It needs no fault, but nine local runs had missed it. | Fixed in `e97ce421` |
+| 16 | **After a graceful handover, a replay can order a new write after a later request's.** Each order was paid and then cancelled, through two services. In 7 of 7 runs on an idle machine, 14 to 20 of about 320 ended as paid. One earlier run on a busy machine passed. By reading: `HybridClock.restore` continues at the end of its reservation, up to 1 s ahead of other shards. The specification's order allows it, but it makes a restart cost a right answer. | A released stream now returns its unused timestamps. A shard that reopens its own stream can still be ahead. |
+| 17 | With all repairs, seeds 153401286 and 153401588 report a `changed` effect that the oracle does not pair, 153301423 never finishes a child, and 153300129 is refused without a cause. With growth too, 153200189 removes a request that no pass stops, 153200130 reports an unexpected response, and 153200789 and 153200903 leave a child interrupted. | Five were four product bugs, and two were errors of the oracle and of a check; all are fixed. 153301423 is open: a group on empty disks granted a stream to a process with an empty store, just before the owner's receipt. |
+| 18 | A `replaced` effect was reported with its new payload twice. The first fix made every list with a `held` effect fail, which ended a twelfth local run. | `0bb51d65` and `0770d737`. The verifier accepts either payload. |
+| 19 | For 0.5 s after a group was added, lists got 400 instead of 503. | `488e611a`; not reproduced again |
+| 20 | A resubmit lists requests of `bc612d4` as `record_incomplete`, not `old_record_format`. | Open at `1d3dcb24`, and not run again |
+
+Findings 12 to 15 were reproduced before and after their fixes.
+
+Replays can be slow beside faults and other repairs. One plan stayed in `tracing` for most of 239 s while other repairs committed. After the power loss of all machines, a replay of 4,769 requests
+that renumbered orders took 154 s, during which a log machine was destroyed. A paused service machine's keys waited for up to 2.3 s, against the goal of 2 s, and the power loss of all cost 18-19 s.
+
+Four alarms were the check's own. A failed step lists its earlier `add`s as reads. A result's child can itself be tainted. A later repair can pair a held emit without a row for it.
+And when a new run takes back an effect, the other emit is held again on the worklist, which the check had not read.
+
+### Tests changed since the fifth check
+
+Up to `3008945e`, each changed test is as strict as before, and the tests of the resubmission's rule remain, except these.
+
+| test | weakness | outcome |
+|---|---|---|
+| `SchemaCompatibilityTest` | It lost `StoredEffect`. | `StoredEffectTest` |
+| `SignOffTest` | It lost the refusal for a category that can grow. | Restored in `e266334d` |
+| `IdempotencyInvariant` | It accepted a repeated effect with another payload. | Restored in `172976ca` |
+| `RandomResubmissionTest` | It left out failing programs. | Restored under faults |
+| `PeerAuthorizationTest` | It lost the lookup of another service's key. | Its author reports a test of the new lookup. |
+| `CancellationCheck` | Any expired closure excused a resubmit's refusal. | Narrowed in `0b60c6ce` |
+| `SettlementCheckTest` | Deleted with its check. | The benchmark verifies replays with the serial oracle. |
+| `RandomRun` | Runs with all repairs have no small limits. | Open: a rerun does not enforce `max_fields_per_key`. |
+
+### Documented wrong results and losses
+
+These are new, and apply with default settings.
+
+- `exposed` can list a clean query if the engine computed the repair. A plan can miss pairs beyond 8 MiB of a key's effects.
+- An `unknown` effect is reconciled as executed, and never attempted again. A reconciler that times out three times is not retried. Both are listed.
+- An honest request is removed, and listed, beyond 6 MiB per call or 4 MiB of replies.
+- A replay can leave a key above `max_fields_per_key`.
+- A new child runs after the commit, so it overwrites later writes. Its effects are executed without a hold, which [Replay](../docs/replay.md) does not say.
+- After `accept-loss`, a lost replay is applied as a removal, so values computed from forged ones stay.
+
+### The repetition on `8b3fbf8b`
+
+A shorter check followed the fixes of findings 16 and 17. One recorded run with 7 faults and 25 repairs passed, as did the checker, 25 reproductions, and the
+handover scenario in 8 of 8 runs. It destroyed no machine.
+
+Of 2,000 new seeds with all repairs, growing seed 154200042 fails, also on `e97ce421`: a command is interrupted because "the caller of query has diverged from its record".
+The cause is not determined. The oracle's new model of expired pairings trusts the product's deletions, so it could excuse a premature one; `EffectPairingTest` covers that boundary.

@@ -1,7 +1,7 @@
 # Repairs on many machines
 
 **Problem.** `full.yaml` had only run at a fraction of its load, on one machine. This entry records what broke on the way to the
-figures in [Performance](../docs/performance.md), whose machines these are. Every figure is a single run. The sections before [the second series](#the-second-series) are about release 0.1.0.
+[earlier measurements](earlier-measurements.md#the-incident-at-peak-load), on [these machines](../docs/performance.md#hardware). Every figure is a single run. The sections before [the second series](#the-second-series) are about release 0.1.0.
 "Unverified" marks a run whose
 verification did not finish, so it guided the work and is not a result.
 

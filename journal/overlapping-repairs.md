@@ -26,3 +26,13 @@ restored 165 instead of 37. The handover now carries the shard's bases, and a cl
 
 A base that depends on a service's operations has no value that a log node could save. Such a closure, or one with too many bases, still keeps the
 history of the closure before it. Any later closure with bases ends the chain.
+
+## A write that changed nothing
+
+A member's `add` of 0, or `set` of the clean value, does not count as skipped, so honest `add`s after it survive. A later repair did count it. An older
+repair's compensation then no longer resolved a symbolic value, and those `add`s went to its base, before the pending operations: **a wrong value**, which the
+simulator's serial oracle found. Both rules now apply to earlier closures too.
+
+That alone broke another case, at seed 1,972 of a property test that runs 1,000 by default. A fold that starts from a base had relied on its first write being a
+skip, or an older compensation replaced the base. A base now has the epoch up to which it omits writes. 30,000 seeds of six repairs on one key then passed, with
+an assertion that no `add` reaches an untainted symbolic value.

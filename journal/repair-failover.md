@@ -30,5 +30,7 @@ An attempt's timeout doubled with each abort, so the second failed shard held al
 its stream inside the fence would fail the running commands of a shard that is only slow. Instead, groups report how long a shard has sent
 nothing, and 200 ms abort the attempt. Only that timeout then grows, by a quarter. The next round waits for a status from every shard.
 
-In `RepairFailoverTest`, three shards fail in three successive fences, and no other command takes 400 ms. A coordinator that fails in the fence
-still holds commands until its successor is elected.
+In `RepairFailoverTest`, three shards fail in three successive fences, and no other command takes 400 ms.
+
+A group that has not prepared may abort on its own, as in any two-phase commit. It does so after 250 ms without a directive. A group that has prepared
+cannot know whether the commit was logged, so it still waits for the election.

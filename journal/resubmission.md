@@ -1,5 +1,7 @@
 # Resubmission
 
+This mechanism is deleted: commit `97518ca0` removes it, and [replay-reports.md](replay-reports.md) says what remains of it.
+
 ## Problem
 
 Run undone requests again without making a value wrong or losing a request silently. A request is not a transaction, so whatever stops one

@@ -21,6 +21,9 @@ after every failed start, so it was rejected.
 | Copy the open segment | Needs 8 MiB, and a replica with a full disk must still report its last entry. |
 | Write the verified bytes again in place, at each start | Chosen. A torn write of identical bytes is harmless. |
 
+The same can happen to a directory's entries, and the fault-injecting file system now models that. So each start renames the segments and the checkpoint away and
+back, and a directory whose creation was not fsynced is deleted again. Directories above the replica's are not covered.
+
 Ratis never fsyncs its directory. Its flush hook now does, once per segment, for one `access` call per flush.
 
 ## Verifying every read of the history

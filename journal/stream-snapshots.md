@@ -24,7 +24,7 @@ The same benchmark gives 3.3-3.5 s and 2.9-3.3 s, with the JVM's start. The mach
 
 On the generated incident (4.8 and 9.5 million steps in 2 groups), the snapshot thread and RocksDB's took 2.4 µs per step and replica, which is
 about half of sealing and merging with timelines. The snapshots were 2.7% and 2.2% of the bytes. Of that thread's samples, 24% were sorting, 21% creating
-mutations, 28% RocksDB's batch and memtable, and 13% decoding, so no single change would halve it.
+mutations, 28% RocksDB's batch and memtable, and 13% decoding, so no single change would halve it. [A later change](always-on-cost.md#the-regression-after-bc612d4) removed most of the sorting.
 
 ## Left
 

@@ -25,14 +25,39 @@ On 24 groups with 232,000 members, reading the effects in the same pass as the w
 Not measured alone: tasks with disjoint ranges of ids, storing the groups' compressed blocks unchanged, a queue for each kind of scan, and one
 thread per core instead of per two.
 
+## Reusing the trace, and the followers
+
+After those changes the summary still took as much CPU time as the trace, all of it on the leaders.
+
+| change | reason |
+|---|---|
+| `TraceResult` copies the idle tracer's fields, compensations and effects. Only fields that something may have observed are folded again. | The tracer does not keep who read which field, which the top fields need. A report without a tracer still folds them all, and a property test compares the two. The states at which folds start must be copied too. |
+| The followers scan halves of the members, and each replica a third of the query batches. | Two thirds of the log's cores were idle. The leader scans a share itself if a follower fails or lags. |
+| Each group counts some ranges of the exposed ids. | An estimated 3.8 GB of bitmaps would have gone to one node. |
+| A cache of each read's result, and tasks that do not wait for a shard | Not measured alone. |
+
+On the history above, `changes` fell from 3.1-3.4 to 1.9-2.3 CPU seconds, and `exposed` from 13 to about 11. The machine was busy, and the versions did not alternate. A filter of keys
+for each query batch was not built, since most queries are exposed.
+
+## At full size
+
+The five-hour incident's summary took [15.1 s, and 44.5 s with `exposed`](../docs/performance.md#repairs-under-load). The targets are 3 and 20 s. These are the seconds of each scan:
+
+| scan | typical | slowest of 23 groups | the configuration's group |
+|---|---|---|---|
+| half of `requests`, on a follower | 0.5-1.5 | | |
+| `changes` and `effects`, on the leader | 2.5-3.8 | 5.5 | 14.8 |
+| a third of `exposed`, on a follower | 13 | 22 | 23-28 on its replicas |
+| the same on a leader, which also carries the live load | 22 | 29 | |
+
+The attack writes `terms_version` back unchanged, so the field is in the table, but untainted. The tracer skips its 33 million reads, and the reports folded each of them on one thread. They
+now skip to the next write too, and `exposed` does so for any field. A test bounds the records read. With `IncidentBenchmark` at scale 0.5 in 24 groups, which is a fortieth of the
+incident, the busiest group's `changes` fell from 0.19-0.23 to 0.11 CPU seconds, from a warm cache on a busy machine. **The full size has not been timed again.** If that group is now like the
+others, the table gives about 6 s and 35 s, which still miss.
+
 ## What remains
 
-The summary runs the tracer's `FoldState`, `EventBlock` and `Counter` again, on pages that the trace has cached. It reads 4% of the trace's bytes,
-but takes as much CPU time: 13 s against 14 s. The busiest group takes 0.8-1.3 CPU seconds, which extrapolates to 7-11 for 2 million members.
-That is 2-3 s on four cores, before the shards check their rules and before compilation, so 3 s is doubtful there. `exposed` extrapolates to about
-170 CPU seconds in the busiest group, or over 40 s on four cores. Its profile is flat: 34% finding keys, 20% decoding, 18% bitmaps, 10% reading.
-
-We designed, and did not build, copying the compensations from the live tracer. It would save an estimated half of the summary's CPU time. The
-tracer keeps neither real values nor who read which field, so it would need two more columns. It also does not exist after a commit, so the
-replay would stay as a second path, with other counts for the top fields. A filter of keys for each query batch would not speed up `exposed`,
-since most queries are exposed. The followers' cores are idle, and are the next thing to use.
+- `exposed` starts when the other sections are complete, so that it does not delay them. The followers' shares could start after 1.5 s.
+- Equal shares wait for the slowest of 72 machines. Smaller shares, taken by whichever replica is free, would need about 15 s in a typical group. Each share now builds its own
+  set of members and its own caches.
+- In `exposed`, 17% of the samples are lookups in the cache, 12 to 18% reads, and 11 to 20% decoding.

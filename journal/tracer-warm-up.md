@@ -33,3 +33,5 @@ the compile time. The gain is about the same for any closure, so it matters most
 
 The rest of the first trace's extra cost is, we assume, page faults, checksums, and branches that the warm-up did not take. Here it saw one
 group's history, and the trace four. A follower is not warmed up, so a repair that starts right after a failover is cold.
+
+[Bulk reads](bulk-reads.md#changes) later raised the rounds to 48.

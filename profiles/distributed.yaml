@@ -4,10 +4,12 @@ cluster:
   services: 70
   log_groups: 24
   default_shards: 2
-  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 4, inventory: 2, order: 12, payment: 2, pricing: 12,
-    ledger: 48, payout: 12, notification: 24, support0: 4, support1: 2, support2: 2}
+  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 6, inventory: 12, order: 12, payment: 6, pricing: 12,
+    ledger: 48, payout: 12, notification: 24, support0: 4}
   service_jvm_options: [-Xms512m, -Xmn96m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
-  log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
+  # The log nodes have machines of their own, so the tracers need not leave cores to shards.
+  log_jvm_options: [-Xms7g, -Xmx7g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0,
+    -XX:PerBytecodeTrapLimit=0, -Duntaint.tracer.coresPerPacedThread=1]
 population:
   sellers: 6000
   listings_per_seller: 40
@@ -47,5 +49,4 @@ timing:
   lead_in_seconds: 5
   cooldown_seconds: 3
   repair_timeout_seconds: 300
-  resubmission_timeout_seconds: 0
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

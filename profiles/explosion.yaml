@@ -1,19 +1,23 @@
-# As full.yaml, but the forged configuration field is the one that 30% of requests read: at least 20,000,000 tainted.
+# As distributed.yaml, with a longer, generated history. The forged configuration field is the one that 30% of
+# requests read: at least 20,000,000 tainted.
 seed: 1
 cluster:
   services: 70
-  log_groups: 4
-  default_shards: 1
-  shards: {gateway: 8, catalog: 3, ledger: 3, inventory: 2, order: 2, seller: 2, notification: 2, support0: 2}
-  service_jvm_options: [-Xms128m, -XX:+UseTransparentHugePages, -XX:CICompilerCount=2]
-  log_jvm_options: [-Xms1g, -Xmx8g, -XX:+UseTransparentHugePages]
+  log_groups: 24
+  default_shards: 2
+  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 6, inventory: 12, order: 12, payment: 6, pricing: 12,
+    ledger: 48, payout: 12, notification: 24, support0: 4}
+  service_jvm_options: [-Xms512m, -Xmn96m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
+  # The log nodes have machines of their own, so the tracers need not leave cores to shards.
+  log_jvm_options: [-Xms7g, -Xmx7g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0,
+    -XX:PerBytecodeTrapLimit=0, -Duntaint.tracer.coresPerPacedThread=1]
 population:
   sellers: 6000
   listings_per_seller: 40
   buyers: 1000000
 traffic:
   requests_per_second: 45000
-  generator_threads: 4
+  generator_threads: 2
   query_share: 0.8
   config_read_share: 0.3
   key_skew: 0.6
@@ -32,7 +36,10 @@ traffic:
     set_setting: 0.01
 history:
   commands: 36000000
-  concurrency: 2000
+  concurrency: 9000
+  generated: true
+  commands_per_second: 9000
+  distinct_queries: 4000000
 attack:
   payout_rates: 4500
   loyalty_balances: 1440
@@ -41,10 +48,9 @@ attack:
   start_share: 0.02
   end_share: 0.98
 timing:
-  warmup_seconds: 50
+  warmup_seconds: 60
   baseline_seconds: 20
   lead_in_seconds: 5
   cooldown_seconds: 3
-  repair_timeout_seconds: 900
-  resubmission_timeout_seconds: 0
+  repair_timeout_seconds: 300
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

@@ -9,7 +9,8 @@ cluster:
   # A thousand optimizing compilers would take more CPU than the load.
   service_jvm_options: [-Xms192m, -Xmx600m, -Xmn64m, -XX:TieredStopAtLevel=1, -XX:ReservedCodeCacheSize=48m,
     -XX:CICompilerCount=1]
-  log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
+  log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0,
+    -XX:PerBytecodeTrapLimit=0]
 population:
   sellers: 6000
   listings_per_seller: 40
@@ -49,5 +50,4 @@ timing:
   lead_in_seconds: 5
   cooldown_seconds: 3
   repair_timeout_seconds: 300
-  resubmission_timeout_seconds: 0
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

@@ -10,6 +10,8 @@
   <description>The replicated log, on Apache Ratis.</description>
   <properties>
     <test.fileSystemOption>-Djava.nio.file.spi.DefaultFileSystemProvider=dev.untaint.faults.FaultyFileSystemProvider</test.fileSystemOption>
+    <!-- Its tests mostly wait for elections. One JVM on 2 cores, and four on 32. -->
+    <forkCount>0.125C</forkCount>
   </properties>
   <dependencies>
     <dependency>

@@ -67,6 +67,7 @@ declare namespace Api {
     key: string;
     position: number;
     ops: Operation[];
+    replay?: { repair_id: string; ops: Operation[]; new_calls: { service: string; key: string; handler: string }[] };
   }
   interface FieldChange {
     field: string;
@@ -107,6 +108,7 @@ declare namespace Api {
   }
   /** Without a quorum of the metadata group, a status has only the required members. */
   interface Repair {
+    marked_pinned_writes: number;
     id: string;
     state: "tracing" | "planned" | "staging" | "fencing" | "applying" | "blocked" | "done" | "cancelled";
     blocked_on: string[];
@@ -115,6 +117,10 @@ declare namespace Api {
     tainted_requests: number | null;
     changed_fields: number | null;
 
+    mode?: "remove" | "replay" | "resubmit" | "revert";
+    target_repair_id?: string | null;
+    pins?: string[];
+    replay?: { rerun_requests: number; restored_requests: number } | null;
     max_tainted_requests?: number | null;
     progress?: { fraction: number | null; remaining_seconds: number | null };
     created_at?: string;
@@ -130,7 +136,7 @@ declare namespace Api {
       trace_id_count: number | null;
       included_id_count: number | null;
       criteria: string | null;
-    };
+    } | null;
   }
   interface Timeline {
     start: string;
@@ -157,7 +163,34 @@ declare namespace Api {
     violations: number;
     services: { service: string; fields: number }[];
     effects: { service: string; type: string; status: string; count: number }[];
+    pin_candidates: { service: string; field: string; tainted_requests: number }[];
     top_fields: { service: string; key: string; field: string; tainted_requests: number }[];
+  }
+  interface HonestSummary {
+    kept: number;
+    corrected: number;
+    changed_responses: number;
+    failed: number;
+    lost: number;
+    replayable: number | null;
+    handlers: { service: string; handler: string; kept: number; changed_responses: number }[];
+    stop_reasons: { service: string; handler: string; reason: string; requests: number }[];
+    pinned_writes: { service: string; field: string; marked: boolean; writes: number }[];
+  }
+  interface ChangedResponse extends Request {
+    outcome_before: string;
+    output_before: unknown;
+    outcome_after: string;
+    output_after: unknown;
+  }
+  interface StoppedRequest extends Request {
+    reason: string;
+    pass: number | null;
+  }
+  interface PinnedWrite extends Change {
+    request_id: string;
+    principal: string;
+    marked: boolean;
   }
   interface Summary {
     ready: boolean;
@@ -166,6 +199,7 @@ declare namespace Api {
     committed: boolean;
     requests: RequestSummary | null;
     changes: ChangeSummary | null;
+    honest_requests: HonestSummary | null;
     exposed: (Gaps & { total: number }) | null;
   }
   interface Change extends FieldChange {
@@ -184,6 +218,8 @@ declare namespace Api {
     type: string;
     payload: unknown;
     status: string;
+    new_payload?: unknown;
+    reconciliation?: { before: unknown; after: unknown; error: string | null };
   }
   interface SignOff {
     actor: string;
@@ -202,7 +238,18 @@ declare namespace Api {
   interface ChainLink {
     request: Request;
     reason: string;
-    via: { service: string; key: string; field: string; read: Operation | null; write: Operation | null } | null;
+    via: {
+      service: string;
+      key: string;
+      field: string;
+      read?: Operation | null;
+      write?: Operation | null;
+      recorded?: Value;
+      corrected?: Value;
+    } | null;
+    cause_request_id: string | null;
+    result?: "removed" | "replayed" | "restored";
+    stop?: { reason: string; pass: number } | null;
   }
   interface Explanation {
     next_request_id: string | null;
@@ -223,35 +270,6 @@ declare namespace Api {
       tainted_requests: number | null;
       problem: string | null;
     }[];
-  }
-  interface Resubmission {
-    state: "not_started" | "running" | "done";
-    requests_per_second: number;
-    waiting_for: string[];
-    undone_requests: number;
-    running: number;
-    completed: number;
-    failed: number;
-    skipped: number;
-  }
-  interface ResubmittedRequest {
-    original_request_id: string;
-    request_id: string | null;
-    service: string | null;
-    key: string | null;
-    handler: string | null;
-    status: string;
-    reason: string | null;
-  }
-  interface WithheldOperation {
-    original_request_id: string;
-    service: string;
-    key: string;
-    kind: string;
-    effect_id: string | null;
-    field: string | null;
-    type: string | null;
-    payload: unknown;
   }
   interface AuditEntry {
     time: string;

@@ -107,6 +107,7 @@ describe("a selection in the console", () => {
     await tab.clickLink("Review selection");
     await countMatches(4);
     await tab.waitForMetric("Excluded", "1");
+    await tab.getField("Mode").selectOption("remove");
     await tab.clickButton("Plan the repair");
     await tab.waitForMetric("Requests to undo", "4");
     await tab.waitForText("and 2 added ids");

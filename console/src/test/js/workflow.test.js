@@ -168,6 +168,7 @@ describe("the console", () => {
     await operator.clickButton("Count matches");
     await operator.waitForMetric("Requests to mark", "4");
     await operator.waitForMetric("Excluded", "1");
+    await operator.getField("Mode").selectOption("remove");
     await operator.clickButton("Plan the repair");
     await operator.waitForMetric("Requests to undo", String(4 + ORDER_COUNT));
   });
@@ -280,29 +281,6 @@ describe("the console", () => {
     await operator.waitForText("No effect is open.");
   });
 
-  it("resubmits the settlements at the repaired payout rate", async () => {
-    await operator.openPage("Resubmit");
-    await operator.clickButton("Resubmit requests");
-    await operator.clickButton("Confirm");
-    await operator.waitForMetric("Completed", "61");
-    await operator.page
-      .getByRole("region", { name: "Resubmit", exact: true })
-      .getByText("done", { exact: true })
-      .waitFor();
-    await operator.getField("Status").selectOption("skipped");
-    await operator.clickButton("Filter");
-    assert.deepEqual(
-      (await operator.readTable("Outcome of each request")).map((row) => row[5]),
-      Array(4).fill("Marked as malicious"),
-    );
-    await operator.clickButton("Retry skipped requests");
-    await operator.clickButton("Confirm");
-    await operator.page.getByRole("dialog").waitFor({ state: "hidden" });
-    await operator.waitForMetric("Completed", "61");
-    const { body } = await cluster.callGateway("ada", "view_dashboard", { id: "ada" });
-    assert.equal(JSON.parse(body).balanceCents, 61 * PRICE_CENTS * 0.8);
-  });
-
   it("exports reports as JSON and CSV", async () => {
     await operator.openPage("Export");
     /** @param {string} report @param {string} name */
@@ -315,6 +293,44 @@ describe("the console", () => {
     assert.equal((await download("Undone legitimate requests", "Export CSV")).trim().split("\n").length, 1 + 61);
   });
 
+  it("resubmits the settlements at the repaired payout rate", async () => {
+    await operator.clickButton("Resubmit…");
+    await operator.clickButton("Plan the resubmit");
+    await operator.waitForMetric("Kept", "61");
+    await operator.waitForMetric("Corrected", "61");
+    await operator.waitForMetric("Lost", "0");
+    await operator.openPage("Stopped");
+    await operator.waitForText("No request is stopped.");
+    await operator.clickLink("Continue to apply");
+    await operator.clickButton("Apply…");
+    await operator.waitForText("It restores 61");
+    await operator.clickButton("Apply the repair");
+    await operator.waitForText("The repair is done.");
+    const { body } = await cluster.callGateway("ada", "view_dashboard", { id: "ada" });
+    assert.equal(JSON.parse(body).balanceCents, 61 * PRICE_CENTS * 0.8);
+    await operator.openPage("Key history");
+    await operator.fillField("Service", "ledger");
+    await operator.fillField("Key", "ada");
+    await operator.clickButton("Show history");
+    await operator.waitForText("Since repair 2 instead:");
+  });
+
+  it("explains the plan of a revert", async () => {
+    await operator.openPage("Overview");
+    await operator.clickLink("Repair 1");
+    await operator.clickButton("Revert…");
+    await operator.clickButton("Plan the revert");
+    await operator.waitForMetric("Kept", "65");
+    await operator.openPage("Changes");
+    await operator.page
+      .getByRole("row", { name: /^ledger/ })
+      .first()
+      .getByRole("link", { name: "Explain" })
+      .click();
+    await operator.waitForText(/Reads .* instead of 8000/);
+    await operator.waitForText("An earlier repair had removed it.");
+  });
+
   it("lifts the containment, and cancels a plan", async () => {
     await operator.openPage("Contain");
     await operator.clickButton(`Lift ${ATTACKER}`);
@@ -324,7 +340,11 @@ describe("the console", () => {
     await operator.clickButton("Clear");
     await operator.fillField("Principal", "support");
     await operator.clickButton("Count matches");
+    await operator.fillField("Fields to pin", "ledger/statement_number");
     await operator.clickButton("Plan the repair");
+    await operator.waitForText("Pins ledger/statement_number");
+    await operator.openPage("Responses");
+    await operator.waitForText("No response changes.");
     await operator.clickButton("Cancel repair");
     await operator.clickButton("Cancel the repair");
     await operator.waitForText("This repair was cancelled");
@@ -343,6 +363,7 @@ describe("the console", () => {
       "repair.cancel",
       "repair.create",
       "repair.resubmit",
+      "repair.revert",
       "worklist.sign_off",
     ];
     assert.deepEqual([...actions].sort(), expected);

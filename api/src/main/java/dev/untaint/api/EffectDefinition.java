@@ -2,8 +2,14 @@ package dev.untaint.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** An effect type as registered with a {@link Service}. Without a compensator its effects are irreversible. */
+/**
+ * An effect type as registered with a {@link Service}. It has a compensator, a reconciler, or neither.
+ *
+ * @param resultHandler gets the result of {@code handler} as a child request on the effect's key
+ */
 public record EffectDefinition<P>(
         EffectType<P> type,
-        EffectHandler<P> handler,
-        @Nullable Compensator<P> compensator) {}
+        EffectFunction<P, ?> handler,
+        @Nullable Compensator<P> compensator,
+        @Nullable Reconciler<P> reconciler,
+        @Nullable CommandRef<?, ?> resultHandler) {}

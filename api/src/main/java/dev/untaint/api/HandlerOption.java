@@ -6,6 +6,9 @@ public enum HandlerOption {
     PUBLIC,
     /** Like {@link #PUBLIC} in a cluster without TLS, or with the setting {@code expose_development_handlers}. */
     PUBLIC_IN_DEVELOPMENT,
-    /** A command that is safe to run again with its original input after it was undone for reading a bad value. */
+    /**
+     * A replay may run a request of this command again, in the past and on corrected values. The handler and all that
+     * it calls must be deterministic, and must act on the outside world only through {@code emit}.
+     */
     RESUBMITTABLE
 }

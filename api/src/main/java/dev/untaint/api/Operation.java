@@ -9,22 +9,10 @@ import org.jspecify.annotations.Nullable;
  * function must be deterministic and total, and must stay registered under the same name for as long as history is
  * retained.
  *
- * @param commutative the order of applications never changes the result, so a resubmitted one may follow later ones
  * @param <T> the type of the field
  * @param <A> the type of the argument
  */
-public record Operation<T, A>(
-        String name, ValueType<T> valueType, ValueType<A> argumentType, Body<T, A> body, boolean commutative) {
-    /** Creates an operation whose result may depend on the order of its applications, as that of appending does. */
-    public Operation(String name, ValueType<T> valueType, ValueType<A> argumentType, Body<T, A> body) {
-        this(name, valueType, argumentType, body, false);
-    }
-
-    /** Returns this operation, declared to give the same result in any order, as keeping a maximum does. */
-    public Operation<T, A> asCommutative() {
-        return new Operation<>(name, valueType, argumentType, body, true);
-    }
-
+public record Operation<T, A>(String name, ValueType<T> valueType, ValueType<A> argumentType, Body<T, A> body) {
     /** The function of an operation. */
     @FunctionalInterface
     public interface Body<T, A> {

@@ -42,6 +42,7 @@ public final class Service {
     private final Map<String, Operation<?, ?>> operations;
     private final Map<String, EffectDefinition<?>> effects;
     private final Map<String, KeyRule> rules;
+    private final Map<String, Field<?>> pinnedFields;
     private final @Nullable Authenticator authenticator;
 
     private Service(Builder builder) {
@@ -51,6 +52,7 @@ public final class Service {
         operations = copyInOrder(builder.operations);
         effects = copyInOrder(builder.effects);
         rules = copyInOrder(builder.rules);
+        pinnedFields = copyInOrder(builder.pinnedFields);
         authenticator = builder.authenticator;
     }
 
@@ -92,6 +94,11 @@ public final class Service {
         return rules;
     }
 
+    /** Returns the names of the fields that the service {@link Builder#pin pins}. */
+    public Set<String> pinnedFields() {
+        return pinnedFields.keySet();
+    }
+
     /** Returns the authenticator, or null if only gateways may call the service. */
     public @Nullable Authenticator authenticator() {
         return authenticator;
@@ -123,6 +130,7 @@ public final class Service {
         private final Map<String, Operation<?, ?>> operations = new LinkedHashMap<>();
         private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
+        private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
         private final Class<?> definingClass;
         private @Nullable Authenticator authenticator;
         private @Nullable String version;
@@ -181,12 +189,58 @@ public final class Service {
 
         /** Registers an irreversible effect type. */
         public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler) {
-            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, null));
+            return addEffect(type, toFunction(handler), null, null);
         }
 
         /** Registers an effect type that a repair reverses with {@code compensator}. */
         public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler, Compensator<P> compensator) {
-            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, compensator));
+            return addEffect(type, toFunction(handler), compensator, null);
+        }
+
+        /**
+         * Registers an irreversible effect type that has a result. {@code resultHandler} gets the result of each effect
+         * exactly once, on the effect's key, as a child request of the request that emitted the effect.
+         */
+        public <P, R> Builder effectWithResult(
+                EffectType<P> type, EffectFunction<P, R> handler, CommandRef<R, ?> resultHandler) {
+            return addEffect(type, handler, null, resultHandler);
+        }
+
+        /** Registers an effect type that has a result, and that a repair reverses with {@code compensator}. */
+        public <P, R> Builder effectWithResult(
+                EffectType<P> type,
+                EffectFunction<P, R> handler,
+                CommandRef<R, ?> resultHandler,
+                Compensator<P> compensator) {
+            return addEffect(type, handler, compensator, resultHandler);
+        }
+
+        /** Adds {@code reconciler} to {@code type}, which must already be registered, without a compensator. */
+        public <P> Builder reconciler(EffectType<P> type, Reconciler<P> reconciler) {
+            EffectDefinition<?> registered = effects.get(type.name());
+            if (registered == null || !registered.type().equals(type)) {
+                throw new IllegalArgumentException(
+                        "effect '%s' must be registered in service '%s' before its reconciler"
+                                .formatted(type.name(), name));
+            }
+            if (registered.compensator() != null || registered.reconciler() != null) {
+                throw new IllegalArgumentException(
+                        "effect '%s' of service '%s' already has a compensator or a reconciler"
+                                .formatted(type.name(), name));
+            }
+            @SuppressWarnings("unchecked") // Equal effect types have the same payload type.
+            EffectFunction<P, ?> handler = (EffectFunction<P, ?>) registered.handler();
+            effects.put(
+                    type.name(), new EffectDefinition<>(type, handler, null, reconciler, registered.resultHandler()));
+            return this;
+        }
+
+        /**
+         * Pins {@code field} on every key: no repair removes, adds or moves a write to it. Pin what the outside world
+         * has copied, such as an order counter. A pin is permanent once it is deployed.
+         */
+        public Builder pin(Field<?> field) {
+            return register("pinned field", pinnedFields, field.name(), field);
         }
 
         /** Registers an invariant of the service's keys. */
@@ -203,6 +257,25 @@ public final class Service {
         /** Returns the service. */
         public Service build() {
             return new Service(this);
+        }
+
+        private <P> Builder addEffect(
+                EffectType<P> type,
+                EffectFunction<P, ?> handler,
+                @Nullable Compensator<P> compensator,
+                @Nullable CommandRef<?, ?> resultHandler) {
+            return register(
+                    "effect",
+                    effects,
+                    type.name(),
+                    new EffectDefinition<>(type, handler, compensator, null, resultHandler));
+        }
+
+        private static <P> EffectFunction<P, Void> toFunction(EffectHandler<P> handler) {
+            return (effectId, payload) -> {
+                handler.execute(effectId, payload);
+                return null;
+            };
         }
 
         private Builder addHandler(HandlerDefinition<?, ?> definition) {

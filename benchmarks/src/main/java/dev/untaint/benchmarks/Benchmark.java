@@ -85,6 +85,7 @@ public final class Benchmark implements AutoCloseable {
     private final LoadSource generator;
     private final Map<Phase, SampleLog> samples = new EnumMap<>(Phase.class);
     private final List<String> violations = new ArrayList<>();
+    private BenchmarkResult.@Nullable Review review;
 
     private Benchmark(
             Profile profile,
@@ -123,7 +124,7 @@ public final class Benchmark implements AutoCloseable {
                                 profile.history().commands() + profile.history().laterCommands()));
                 NodeDataGenerator.writeEndTime(managed.getClusterFile());
                 NodeDataGenerator.generate(profile, managed.getClusterFile(), _ -> true, progress);
-                logHosts = new LocalLogHost(managed.getClusterFile(), managed.getLocalCluster()::findProcess, progress);
+                logHosts = new LocalLogHost(managed.getLocalCluster(), progress);
             }
             progress.accept("Starting %d services on %d shards, and %d log nodes"
                     .formatted(
@@ -240,6 +241,12 @@ public final class Benchmark implements AutoCloseable {
         Thread.sleep(Duration.ofSeconds(profile.timing().baselineSeconds()));
         var window = new Interval(windowStartNanos, System.nanoTime());
         Usage windowUsage = monitor.readUsage().minus(windowStartUsage);
+        if (profile.timing().summaryTimeoutSeconds() > 0 && cluster.settings().trackingEnabled()) {
+            runLeadIn(createMeter());
+            progress.accept("Planning the repair, and waiting for its summary");
+            review = PlanReview.run(
+                    admin, profile.repair().createRequest(Workload.ATTACKER), profile.timing(), progress);
+        }
         SampleLog log = stopLoad(Phase.BASELINE, load);
         monitor.waitUntilIdle();
         long callCount = monitor.readUsage().minus(startUsage).calls();
@@ -268,25 +275,27 @@ public final class Benchmark implements AutoCloseable {
 
     private RepairResult measureRepair() throws InterruptedException {
         Profile.Timing timing = profile.timing();
-        ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster);
+        ColdCostMeter meter = createMeter();
+        boolean restarted = restartAfterReview(meter);
         LoadRun load = startLiveLoad(Phase.REPAIR);
-        BenchmarkResult.Review review = null;
-        if (timing.summaryTimeoutSeconds() > 0) {
-            runLeadIn(meter);
-            progress.accept("Planning the repair, and waiting for its summary");
-            review = PlanReview.run(admin, timing, progress);
+        if (restarted) {
+            warmUp();
         }
         long startNanos = runLeadIn(meter);
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
-        CompletableFuture<?> faults = managedCluster != null && profile.faults().killsAnyNode()
-                ? new FaultInjector(profile, cluster, admin.getClusterStatus(), progress).start(managedCluster)
-                : CompletableFuture.completedFuture(null);
-        RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
+        CompletableFuture<?> faults =
+                FaultInjector.start(profile.faults(), profile.seed(), managedCluster, admin, progress);
+        RepairRun repair = RepairRun.run(
+                admin,
+                profile.repair().createRequest(Workload.ATTACKER),
+                Duration.ofSeconds(timing.repairTimeoutSeconds()),
+                progress);
         progress.accept("Not verified yet: " + repair.describeTimings());
         // A process that is killed loses its counters.
         BenchmarkResult.ColdCost cost = meter == null || profile.faults().killsAnyNode()
                 ? null
-                : meter.finish(repair.status().getTaintedRequests());
+                : meter.finish(
+                        repair.status().getTaintedRequests() + repair.status().getRerunRequests());
         if (cost != null) {
             progress.accept("Not verified yet: " + cost);
         }
@@ -299,8 +308,23 @@ public final class Benchmark implements AutoCloseable {
             return readLeaderNames();
         });
         try (var verifier = new RepairVerifier(cluster, leaderNames, keyReader, retries)) {
-            return verifyRepair(verifier, repair, log, span, cost, review);
+            return verifyRepair(verifier, repair, log, span, cost);
         }
+    }
+
+    private @Nullable ColdCostMeter createMeter() {
+        return logHosts == null ? null : new ColdCostMeter(logHosts, cluster);
+    }
+
+    /** Discards the code that the review's trace has compiled, and returns whether the log nodes have restarted. */
+    private boolean restartAfterReview(@Nullable ColdCostMeter meter) throws InterruptedException {
+        if (meter == null || review == null) {
+            return false;
+        }
+        progress.accept("Restarting the log nodes, so that the repair is their first");
+        meter.restartNodes();
+        retries.run("waiting for the log groups' leaders", _ -> monitor.readUsage());
+        return true;
     }
 
     /** Returns the time at which the lead-in started, which is after any eviction. */
@@ -329,8 +353,7 @@ public final class Benchmark implements AutoCloseable {
             RepairRun repair,
             SampleLog log,
             Interval span,
-            BenchmarkResult.@Nullable ColdCost cost,
-            BenchmarkResult.@Nullable Review review)
+            BenchmarkResult.@Nullable ColdCost cost)
             throws InterruptedException {
         Profile.Timing timing = profile.timing();
         RepairStatus status = repair.status();
@@ -338,25 +361,25 @@ public final class Benchmark implements AutoCloseable {
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
         progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
                 .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
-        ResubmissionRun resubmission = null;
-        if (timing.resubmits()) {
-            progress.accept("Resubmitting the undone settlements");
-            resubmission =
-                    ResubmissionRun.run(admin, status.getId(), Duration.ofSeconds(timing.resubmissionTimeoutSeconds()));
-            monitor.waitUntilIdle();
-        }
-        RepairVerifier.Outcome outcome = logHosts == null
-                ? verifier.verify(status, closure, samples.values(), timing.resubmits())
-                : verifier.verifyInSlices(
-                        status,
-                        closure,
-                        samples.values(),
-                        new SlicedVerification(profile, cluster, logHosts, progress));
+        BenchmarkResult.HonestRequests honest = retries.run(
+                "reading the summary",
+                _ -> repair.readHonestRequests(admin, Duration.ofSeconds(timing.repairTimeoutSeconds())));
+        progress.accept("Not verified yet: " + honest);
+        RepairVerifier.Outcome outcome = status.isReplay()
+                ? verifier.verifyReplay(status, closure, samples.values(), profile)
+                : logHosts == null
+                        ? verifier.verify(status, closure, samples.values())
+                        : verifier.verifyInSlices(
+                                status,
+                                closure,
+                                samples.values(),
+                                new SlicedVerification(profile, cluster, logHosts, progress));
         violations.addAll(outcome.violations());
         return new RepairResult(
                 status.getMarkedRequests(),
                 status.getTaintedRequests(),
                 status.getChangedFields(),
+                honest,
                 repair.getPlanSeconds(),
                 repair.interval().getSeconds(),
                 repair.getLongestHoldMillis(),
@@ -364,9 +387,6 @@ public final class Benchmark implements AutoCloseable {
                 review,
                 impact,
                 outcome.findings(),
-                resubmission == null
-                        ? null
-                        : resubmission.createResult(admin, status.getId(), outcome.restoredSettlements()),
                 repair.states(),
                 TimeSeries.compute(log, span, repair.interval().startNanos()));
     }

@@ -7,6 +7,7 @@ import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,18 @@ final class ColdCostMeter {
     ColdCostMeter(LogHost hosts, ClusterFile cluster) {
         this.hosts = hosts;
         nodes = cluster.getLogNodes();
+    }
+
+    /** Restarts one replica of each group at a time, so that every group keeps its majority. */
+    void restartNodes() {
+        for (List<LogNodeConfig> replicas : nodes.stream()
+                .collect(Collectors.groupingBy(LogNodeConfig::replica))
+                .values()) {
+            callNodes(replicas, node -> {
+                hosts.restartNode(node);
+                return node;
+            });
+        }
     }
 
     void evictFiles() {
@@ -57,12 +70,16 @@ final class ColdCostMeter {
     }
 
     private <T> List<T> callAll(Call<T> call) {
+        return callNodes(nodes, call);
+    }
+
+    private static <T> List<T> callNodes(List<LogNodeConfig> nodes, Call<T> call) {
         return nodes.stream()
                 .gather(Gatherers.mapConcurrent(nodes.size(), node -> {
                     try {
                         return call.run(node);
                     } catch (IOException | InterruptedException e) {
-                        throw new BenchmarkException("cannot measure node " + node.name() + ": " + e, e);
+                        throw new BenchmarkException("the host of node " + node.name() + " failed: " + e, e);
                     }
                 }))
                 .toList();

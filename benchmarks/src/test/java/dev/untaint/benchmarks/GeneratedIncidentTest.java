@@ -9,6 +9,7 @@ import dev.untaint.benchmarks.host.RemoteLogHosts;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.examples.tamberlo.Tamberlo;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,24 +40,20 @@ class GeneratedIncidentTest {
         Profile profile = ProfileReader.readPackaged(
                 "demo",
                 Map.of(
+                        "repair.mode",
+                        "remove",
                         "cluster.shards.ledger",
                         "2",
+                        "history.commands",
+                        "6000",
                         "history.generated",
                         "true",
                         "history.later_commands",
                         "2000",
                         "traffic.requests_per_second",
                         "50",
-                        "timing.warmup_seconds",
-                        "1",
                         "timing.baseline_seconds",
                         "1",
-                        "timing.lead_in_seconds",
-                        "1",
-                        "timing.cooldown_seconds",
-                        "1",
-                        "timing.resubmission_timeout_seconds",
-                        "0",
                         "timing.summary_timeout_seconds",
                         "120"));
         ClusterDirectory files = ClusterDirectory.create(
@@ -69,7 +67,9 @@ class GeneratedIncidentTest {
                 node -> !(node instanceof ServiceNodeConfig shard) || shard.shardId() % 2 == 0;
         NodeDataGenerator.generate(profile, cluster, isOnFirstHost, _ -> {});
         NodeDataGenerator.generate(profile, cluster, isOnFirstHost.negate(), _ -> {});
-        var logHost = new LocalLogHost(cluster, _ -> Optional.of(ProcessHandle.current()), _ -> {});
+        List<LogNodeConfig> restartedNodes = new CopyOnWriteArrayList<>();
+        var logHost =
+                new LocalLogHost(cluster, _ -> Optional.of(ProcessHandle.current()), restartedNodes::add, _ -> {});
 
         try (var nodes = InProcessCluster.start(files, new Tamberlo());
                 var agent = new LogHostServer(
@@ -78,6 +78,7 @@ class GeneratedIncidentTest {
             BenchmarkResult result = Benchmark.runOn(profile, nodes.getClusterFile(), List.of(), logHosts, _ -> {});
 
             assertThat(result.violations()).isEmpty();
+            assertThat(restartedNodes).containsExactlyInAnyOrderElementsOf(cluster.getLogNodes());
             JsonNode json = JsonMapper.shared().readTree(result.toJson());
             assertThat(json.required("marked_requests").asLong()).isEqualTo(60);
             assertThat(json.required("tainted_requests").asLong()).isGreaterThan(1_000);

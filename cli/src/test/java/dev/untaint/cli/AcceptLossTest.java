@@ -125,6 +125,9 @@ class AcceptLossTest {
         try (AdminClient node = AdminClient.createForNode(
                 cluster.getClusterFile(), cluster.getClusterFile().getLogNode("log-0-0"))) {
             assertThatThrownBy(node::getClusterStatus).hasMessageContaining(REMEDY);
+            for (String path : List.of("/v1/repairs", "/v1/repairs/1")) {
+                assertThatThrownBy(() -> node.get(path)).hasMessageContainingAll("503", REMEDY);
+            }
         }
         assertThatThrownBy(() -> addToBalance("user", 7)).hasMessageContainingAll("503", REMEDY);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairStatus;
+import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
@@ -138,6 +140,20 @@ class ClusterCommandTest {
                 .containsPattern("s1-0 +0 +retired");
         await().untilAsserted(() -> assertThatThrownBy(() -> incrementCounter(cluster, "s1", "user"))
                 .hasMessageContaining("service s1 is retired"));
+
+        cluster.stop("s1-0");
+        incrementCounter(cluster, "attacker");
+        try (AdminClient admin = new AdminClient(cluster.getClusterFile())) {
+            String id = admin.createRepair(Selector.ofPrincipal("attacker"), true);
+            assertThat(admin.awaitRepair(id, RepairStatus::isDone).getTaintedRequests())
+                    .isEqualTo(1);
+            assertThat(admin.pollUntil(
+                                    AdminClient.getRepairPath(id) + "/summary",
+                                    summary -> summary.path("ready").asBoolean())
+                            .toString())
+                    .doesNotContain("did not answer");
+            assertThat(admin.getClusterStatus().path("down_shards")).isEmpty();
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
@@ -134,128 +135,32 @@ class ContainAndResubmitTest {
         call("owner", "k0", createSet("limit", -1)).requireSuccess();
         waitUntil(() -> countReceipts() == REQUEST_COUNT);
         String repairId = planRepair("forger");
-        assertThat(run("repair", "resubmit", repairId).requireFailure()).contains("not done");
+        assertThat(run("repair", "resubmit", repairId).requireFailure()).contains("has not committed");
         run("repair", "apply", repairId);
 
-        run("repair", "resubmit", repairId, "--rate", 20, "--no-wait").requireSuccess();
-        waitForCompleted(repairId, 10);
+        cluster.kill("s1-0");
+        String resubmissionId = admin.createRepair(RepairRequest.resubmit(repairId), true);
         crashNodes("s0-0", admin.getClusterStatus().path("coordinator").asString());
-        waitForCompleted(repairId, 40);
+        admin.awaitRepair(resubmissionId, status -> status.getEpoch() != null);
         crashNodes("s1-0", admin.getClusterStatus().path("log_leaders").path(0).asString());
-        run("repair", "resubmit", repairId);
-        waitUntil(() -> admin.getClusterStatus().path("pending_sends").asInt() == 0);
-        CommandResult repeated = run("repair", "resubmit", repairId);
 
-        assertThat(repeated.exitStatus()).isEqualTo(3);
-        assertThat(repeated.out())
-                .containsPattern("completed +120\n")
-                .containsPattern("skipped: marked +3\n")
-                .containsPattern("skipped: parent_undone +120\n")
-                .containsPattern("skipped: write_conflict +1\n")
-                .containsPattern("withheld: unchanged_effect +120\n");
-        assertThat(readFields("s0", "k0").toString()).isEqualTo("{\"count\":40,\"last\":117,\"limit\":-1}");
+        assertThat(admin.awaitRepair(resubmissionId, _ -> false).isDone()).isTrue();
+        assertThat(runForJson("repair", "resubmit", repairId)
+                        .at("/replay/restored_requests")
+                        .asInt())
+                .isZero();
+        assertThat(readFields("s0", "k0").toString()).isEqualTo("{\"count\":41,\"last\":117,\"limit\":-1}");
         assertThat(readFields("s0", "k2").toString()).isEqualTo("{\"count\":40,\"last\":119}");
         assertThat(readFields("s1", "total").path("count").asInt()).isEqualTo(REQUEST_COUNT);
         assertThat(countReceipts()).isEqualTo(REQUEST_COUNT);
-        assertThat(admin.getList("/v1/audit?action=repair.resubmit&target=repair+" + repairId))
-                .isNotEmpty();
-    }
-
-    @Test
-    void addsAWithheldEffectToAWorklistThatWasAlreadyRead() throws Exception {
-        call("intruder", "w", createSet("rate", 99)).requireSuccess();
-        call("user", "w", GET_RATE, Map.of("op", "emit", "type", "reservation", "payload", "seat"))
-                .requireSuccess();
-        waitUntil(() -> EXECUTED.containsValue("seat"));
-        String repairId = planRepair("intruder");
-        run("repair", "apply", repairId).requireSuccess();
-        String summaryPath = AdminClient.getRepairPath(repairId) + "/worklist/summary";
-        waitUntil(() -> countOpenItems(summaryPath) == 0);
-
-        assertThat(run("repair", "resubmit", repairId).out()).contains("withheld: compensated_effect");
-        waitUntil(() -> countOpenItems(summaryPath) == 1);
-    }
-
-    @Test
-    void undoesAndRetriesARequestThatFailedMidway() throws Exception {
-        Map<String, ?> count = Map.of("op", "add", "field", "count", "delta", 1);
-        call("burglar", "m", createSet("rate", 99)).requireSuccess();
-        call("user", "m", GET_RATE, Map.of("op", "call", "service", "s1", "key", "m", "ops", List.of(count)), count)
-                .requireSuccess();
-        String repairId = planRepair("burglar");
-        run("repair", "apply", repairId).requireSuccess();
-        call("owner", "m", createAdd("count", Long.MAX_VALUE)).requireSuccess();
-        Path failedIds = directory.resolve("failed.txt");
-        assertThat(run("repair", "resubmit", repairId, "--failed-ids", failedIds)
-                        .out())
-                .contains("failed: handler_failed");
-        call("owner", "m", createAdd("count", 10 - Long.MAX_VALUE)).requireSuccess();
-
-        String retryId =
-                runForJson("repair", "plan", "--ids-file", failedIds).path("id").asString();
-        run("repair", "apply", retryId).requireSuccess();
-        run("repair", "resubmit", retryId, "--retry-failed").requireSuccess();
-
-        assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);
-        assertThat(readFields("s1", "m").path("count").asInt()).isEqualTo(1);
-    }
-
-    @Test
-    void listsEachRequestOnceWithItsLastResult() throws Exception {
-        call("swindler", "n", createSet("rate", 99)).requireSuccess();
-        call("suspect", "n", GET_RATE, createAdd("refunds", 1)).requireSuccess();
-        call(
-                        "user",
-                        "n",
-                        GET_RATE,
-                        Map.of("op", "send", "service", "s0", "key", "full", "ops", List.of(createAdd("count", 1))))
-                .requireSuccess();
-        waitUntil(() -> readFields("s0", "full").has("count"));
-        String repairId = planRepair("swindler");
-        run("repair", "apply", repairId).requireSuccess();
-        call("owner", "full", createAdd("count", Long.MAX_VALUE)).requireSuccess();
-        run("contain", "--principal", "suspect").requireSuccess();
-
-        CommandResult contained = run("repair", "resubmit", repairId);
-        run("contain", "--principal", "suspect", "--lift").requireSuccess();
-        CommandResult repeated = run("repair", "resubmit", repairId);
-
-        assertThat(contained.exitStatus()).isEqualTo(3);
-        assertThat(contained.out()).containsPattern("skipped: principal_contained +1\n");
-        assertThat(repeated.exitStatus()).isEqualTo(3);
-        assertThat(admin.getList(AdminClient.getResubmissionPath(repairId) + "/requests"))
-                .extracting(row ->
-                        row.path("status").asString() + " " + row.path("reason").asString(""))
-                .containsExactlyInAnyOrder(
-                        "skipped marked", "skipped parent_undone", "completed ", "failed descendant_failed");
-        assertThat(readFields("s0", "n").toString()).isEqualTo("{\"refunds\":1}");
-    }
-
-    @Test
-    void exitsWithFollowUpStatusForASkippedOriginalThatFailed() throws Exception {
-        call("vandal", "v", createSet("rate", 99)).requireSuccess();
-        assertThat(call("user", "v", createAdd("rate", Long.MAX_VALUE)).status())
-                .isEqualTo(422);
-        String repairId = planRepair("vandal");
-        run("repair", "apply", repairId).requireSuccess();
-
-        CommandResult result = run("repair", "resubmit", repairId);
-
-        assertThat(result.exitStatus()).isEqualTo(3);
-        assertThat(result.out()).containsPattern("s0 +v +skipped: original_failed");
-    }
-
-    /** Returns -1 while the worklist is being computed. */
-    private static int countOpenItems(String summaryPath) throws InterruptedException {
-        return admin.get(summaryPath).path("open").asInt(-1);
+        assertThat(admin.getList(AdminClient.getRepairPath(resubmissionId) + "/effects?status=unchanged"))
+                .hasSize(REQUEST_COUNT);
     }
 
     @Test
     void refusesBadInput() {
         assertThat(run("contain", "--lift").requireFailure()).contains("--principal");
         assertThat(run("contain", "--principal", "").requireFailure()).contains("needs a principal");
-        assertThat(run("repair", "resubmit", 987654).requireFailure()).contains("does not exist");
-        assertThat(run("repair", "resubmit", 1, "--rate=-1").requireFailure()).contains("requests_per_second");
     }
 
     private static CommandResult run(Object... arguments) {
@@ -287,13 +192,6 @@ class ContainAndResubmitTest {
                 .count();
     }
 
-    private static void waitForCompleted(String repairId, int count) throws Exception {
-        waitUntil(() -> admin.get(AdminClient.getResubmissionPath(repairId))
-                        .path("completed")
-                        .asInt()
-                >= count);
-    }
-
     private static void crashNodes(String... names) throws InterruptedException {
         for (String name : names) {
             cluster.kill(name);
@@ -315,10 +213,6 @@ class ContainAndResubmitTest {
 
     private static Map<String, ?> createSet(String field, int value) {
         return Map.of("op", "set", "field", field, "value", value);
-    }
-
-    private static Map<String, ?> createAdd(String field, long delta) {
-        return Map.of("op", "add", "field", field, "delta", delta);
     }
 
     private static Map<String, ?> createEmail(String payload) {

@@ -8,19 +8,24 @@ import dev.untaint.api.Field;
 import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.CallResponse;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
 import dev.untaint.testkit.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
-/** Sign-offs of a worklist to which a resubmission adds effects. */
+/** Sign-offs of a worklist with two categories. */
 @Timeout(300)
 class SignOffTest {
     private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("shop", "set_rate", Long.class);
@@ -29,8 +34,7 @@ class SignOffTest {
     private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
     private static final String PATH = "/v1/repairs/1/worklist";
 
-    /** A sale with a higher price waits. */
-    private final AtomicLong maxPrice = new AtomicLong(Long.MAX_VALUE);
+    private final CountDownLatch executed = new CountDownLatch(1);
 
     @TempDir
     Path directory;
@@ -42,27 +46,24 @@ class SignOffTest {
             cluster.call("attacker", SET_RATE, "shop", 90L);
             for (long price = 1; price <= 6; price++) {
                 cluster.call("buyer", SETTLE, "shop", price);
+                cluster.call("attacker", SETTLE, "shop", 100 + price);
             }
             cluster.awaitQuiescence();
-            cluster.repair(Selector.ofPrincipal("attacker"));
-            maxPrice.set(0);
-            admin.post(AdminClient.getResubmissionPath("1"), Map.of());
-            resubmitUpTo(admin, 2);
-            assertThat(run("worklist", "--status", "changed_effect").err()).contains("--reviewed 2");
+            cluster.repair(RepairRequest.replay(Selector.ofPrincipal("attacker")));
 
-            resubmitUpTo(admin, 3);
+            assertThat(run("worklist", "--status", "changed").err()).contains("--reviewed 6");
             assertThat(signOffChanged("first", "--reviewed", 2).requireFailure())
-                    .contains("now has 3 such effects");
-            assertThat(signOffChanged("first").requireFailure()).contains("--reviewed 3");
-            assertThat(signOffChanged("first", "--reviewed", 3).requireSuccess())
-                    .contains("Open effects: 6 of 9");
+                    .contains("now has 6 such effects");
+            for (JsonNode effect : admin.getList(PATH + "?status=changed").subList(0, 3)) {
+                run("sign-off", "--effect-id", effect.path("effect_id").asString(), "--note", "first")
+                        .requireSuccess();
+            }
+            assertThat(listNotes(admin, "changed")).containsExactly("first", "first", "first", "", "", "");
 
-            resubmitUpTo(admin, 6);
-            assertThat(listNotes(admin, "changed_effect")).containsExactly("first", "first", "first", "", "", "");
             for (String note : List.of("second", "second", "third", "third")) {
                 signOffChanged(note, "--reviewed", 6).requireSuccess();
             }
-            assertThat(listNotes(admin, "changed_effect"))
+            assertThat(listNotes(admin, "changed"))
                     .containsExactly(
                             "first third",
                             "first third",
@@ -85,32 +86,54 @@ class SignOffTest {
         }
     }
 
+    @Test
+    void requiresTheReviewedCountOfACategoryThatGrewAfterTheRepair() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService());
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.call("attacker", SET_RATE, "slow", 90L);
+            Future<?> aborted = executor.submit(() -> settleSlowly(cluster));
+            executed.await();
+            cluster.repair(Selector.ofPrincipal("attacker"));
+            aborted.get();
+            settleSlowly(cluster).requireSuccess();
+            cluster.getAdminClient()
+                    .pollUntil(
+                            PATH + "/summary",
+                            summary -> summary.findValuesAsString("status").contains("changed"));
+
+            assertThat(signOffChanged("first").requireFailure()).contains("--reviewed 1");
+            signOffChanged("first", "--reviewed", 1).requireSuccess();
+            assertThat(listNotes(cluster.getAdminClient(), "changed")).containsExactly("first");
+        }
+    }
+
+    /** This settlement does not end while the rate is forged. */
+    private static CallResponse settleSlowly(TestCluster cluster) throws InterruptedException {
+        return cluster.getServiceClient()
+                .callIdempotently("buyer", "shop", "slow", "settle", "5", "sale-1", Duration.ofMinutes(1));
+    }
+
     private Service createService() {
         return Service.named("shop")
                 .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), HandlerOption.PUBLIC)
                 .voidCommand(
                         SETTLE,
                         (context, price) -> {
-                            while (price > maxPrice.get()) {
-                                context.sleep(Duration.ofMillis(20));
-                            }
                             context.emit(PAYOUT, price * context.getOrDefault(RATE, 1L));
+                            while (context.key().equals("slow") && context.getOrDefault(RATE, 1L) != 1) {
+                                context.sleep(Duration.ofMillis(100));
+                            }
                         },
                         HandlerOption.PUBLIC,
                         HandlerOption.RESUBMITTABLE)
-                .effect(PAYOUT, (_, _) -> {})
+                .effect(PAYOUT, (_, _) -> executed.countDown())
                 .build();
-    }
-
-    private void resubmitUpTo(AdminClient admin, long price) throws InterruptedException {
-        maxPrice.set(price);
-        admin.pollUntil(PATH + "/summary", summary -> summary.path("total").asLong() == 6 + price);
     }
 
     private CommandResult signOffChanged(String note, Object... arguments) {
         return run(
                 "sign-off",
-                Stream.concat(Stream.of("--status", "changed_effect", "--note", note), Stream.of(arguments))
+                Stream.concat(Stream.of("--status", "changed", "--note", note), Stream.of(arguments))
                         .toArray());
     }
 

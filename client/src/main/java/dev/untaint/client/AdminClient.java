@@ -23,8 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -122,16 +125,30 @@ public final class AdminClient implements AutoCloseable {
         return call("POST", "/v1/selections", Map.of("selector", selector), LIST_TIMEOUT);
     }
 
-    /** Returns the id of a new repair. Without {@code apply} it stops at {@code planned} and changes nothing. */
+    /** Returns the id of a new removal. Without {@code apply} it stops at {@code planned} and changes nothing. */
     public String createRepair(Selector selector, boolean apply) throws InterruptedException {
-        String idempotencyKey = UUID.randomUUID().toString();
-        return call(
-                        "POST",
-                        "/v1/repairs",
-                        Map.of("selector", selector, "apply", apply, "idempotency_key", idempotencyKey),
-                        selector.needsResolution() ? LIST_TIMEOUT : CALL_TIMEOUT)
-                .path("id")
-                .asString();
+        return createRepair(RepairRequest.remove(selector), apply);
+    }
+
+    /** As {@link #createRepair(Selector, boolean)}, in any mode. */
+    public String createRepair(RepairRequest request, boolean apply) throws InterruptedException {
+        Map<String, Object> body = new HashMap<>(Map.of(
+                "apply",
+                apply,
+                "pins",
+                request.pins(),
+                "idempotency_key",
+                UUID.randomUUID().toString()));
+        String mode = request.mode().name().toLowerCase(Locale.ROOT);
+        Selector selector = request.selector();
+        JsonNode response;
+        if (selector == null) {
+            response = post(getRepairPath(Objects.requireNonNull(request.targetRepairId())) + "/" + mode, body);
+        } else {
+            body.putAll(Map.of("selector", selector, "mode", mode));
+            response = call("POST", "/v1/repairs", body, selector.needsResolution() ? LIST_TIMEOUT : CALL_TIMEOUT);
+        }
+        return response.path("id").asString();
     }
 
     public RepairStatus getRepair(String id) throws InterruptedException {
@@ -153,7 +170,7 @@ public final class AdminClient implements AutoCloseable {
         get(getRepairPath(id) + "/summary?refresh=true");
     }
 
-    /** Waits for {@code requests}, {@code changes} or {@code exposed} of the summary, and returns that section. */
+    /** Waits for a section of the summary, such as {@code requests} or {@code changes}, and returns it. */
     public JsonNode awaitSummarySection(String id, String section) throws InterruptedException {
         for (int failureCount = 0; ; Thread.sleep(RETRY_INTERVAL)) {
             JsonNode summary = get(getRepairPath(id) + "/summary");
@@ -173,6 +190,13 @@ public final class AdminClient implements AutoCloseable {
         return get(getRepairPath(id) + "/worklist/summary");
     }
 
+    /**
+     * Executes held effects of a repair's worklist. The result lists the ids as {@code released} or {@code not_held}.
+     */
+    public JsonNode releaseEffects(String id, List<String> effectIds, String note) throws InterruptedException {
+        return post(getRepairPath(id) + "/worklist/releases", Map.of("effect_ids", effectIds, "note", note));
+    }
+
     public void cancelRepair(String id) throws InterruptedException {
         post(getRepairPath(id) + "/cancel", Map.of());
     }
@@ -188,14 +212,6 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Polls until the resubmission is done, or {@code condition} holds, which sees every polled status. */
-    public JsonNode awaitResubmission(String id, Predicate<JsonNode> condition) throws InterruptedException {
-        return pollUntil(
-                getResubmissionPath(id),
-                status -> condition.test(status)
-                        || status.path("state").asString().equals("done"));
-    }
-
     /** Returns the first response of {@code path} that satisfies {@code condition}. */
     public JsonNode pollUntil(String path, Predicate<JsonNode> condition) throws InterruptedException {
         while (true) {
@@ -205,10 +221,6 @@ public final class AdminClient implements AutoCloseable {
             }
             Thread.sleep(POLL_INTERVAL);
         }
-    }
-
-    public static String getResubmissionPath(String id) {
-        return getRepairPath(id) + "/resubmission";
     }
 
     public List<RepairStatus> listRepairs() throws InterruptedException {

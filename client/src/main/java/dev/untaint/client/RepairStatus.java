@@ -48,9 +48,29 @@ public record RepairStatus(JsonNode json) {
         return json.path("marked_requests").asLong(0);
     }
 
-    /** Returns the size of the closure, which includes the marked requests. */
+    /** Returns the number of requests that the repair removes, including the marked ones. */
     public long getTaintedRequests() {
         return json.path("tainted_requests").asLong(0);
+    }
+
+    /** Returns {@code remove}, {@code replay}, {@code resubmit} or {@code revert}. */
+    public String getMode() {
+        return json.path("mode").asString("remove");
+    }
+
+    /** Returns whether the repair runs handlers again. */
+    public boolean isReplay() {
+        return !getMode().equals("remove");
+    }
+
+    /** Returns the number of honest requests that ran again, and are kept. */
+    public long getRerunRequests() {
+        return json.at("/replay/rerun_requests").asLong(0);
+    }
+
+    /** Returns the number of honest requests that a replay removes, because they could not run again. */
+    public long getStoppedRequests() {
+        return json.at("/replay/stopped_requests").asLong(0);
     }
 
     public long getChangedFields() {

@@ -12,7 +12,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +61,12 @@ final class BaseStore implements AutoCloseable {
 
     private final Path directory;
     private final Consumer<Throwable> failureListener;
+    private final Map<Integer, TableBounds> boundsByStream = new HashMap<>();
     private @Nullable Options options;
     private @Nullable RocksDB openDatabase;
     private boolean closed;
+    private volatile Set<Integer> discardedStreamIds = Set.of();
+    private final Set<Integer> deletedStreamIds = new HashSet<>();
     private volatile long foldedOffset;
     private volatile long diskBytes;
 
@@ -126,10 +133,14 @@ final class BaseStore implements AutoCloseable {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
                 for (MutationBatch.StreamChanges stream : changes.getStreams()) {
+                    if (discardedStreamIds.contains(stream.getStreamId())) {
+                        continue;
+                    }
+                    deletedStreamIds.remove(stream.getStreamId());
                     batch.put(
                             createKey(stream.getStreamId(), POSITION_KEY),
                             StoreLayout.NUMBER_CODEC.encode(stream.getPosition()));
-                    addMutations(batch, stream.getStreamId(), stream.listLastMutations());
+                    addMutations(batch, stream);
                 }
                 batch.put(
                         PROGRESS_KEY, PROGRESS_CODEC.encode(new Progress(StoreLayout.FORMAT_VERSION, newFoldedOffset)));
@@ -139,6 +150,38 @@ final class BaseStore implements AutoCloseable {
         });
         foldedOffset = newFoldedOffset;
         updateDiskBytes();
+    }
+
+    /** Later writes skip these streams, and {@link #deleteDiscardedStreams} deletes their entries. */
+    void setDiscardedStreams(Set<Integer> streamIds) {
+        discardedStreamIds = Set.copyOf(streamIds);
+    }
+
+    /** Call it from a thread that ends before {@link #close}, since it compacts the files without the lock. */
+    void deleteDiscardedStreams() throws IOException {
+        if (writeRangeDeletions()) {
+            runWrite(database -> {
+                database.compactRange();
+                return true;
+            });
+            updateDiskBytes();
+        }
+    }
+
+    private synchronized boolean writeRangeDeletions() throws IOException {
+        boolean hasDeleted = false;
+        for (int streamId : discardedStreamIds) {
+            if (deletedStreamIds.add(streamId) && getBasePosition(streamId) > 0) {
+                hasDeleted = runWrite(database -> {
+                    try (WriteOptions writeOptions = new WriteOptions().setDisableWAL(true)) {
+                        database.deleteRange(
+                                writeOptions, createKey(streamId, new byte[0]), createKey(streamId + 1, new byte[0]));
+                        return true;
+                    }
+                });
+            }
+        }
+        return hasDeleted;
     }
 
     synchronized StreamPage.Base readPage(int shardId, byte @Nullable [] cursor, int maxBytes) throws IOException {
@@ -187,15 +230,34 @@ final class BaseStore implements AutoCloseable {
         }
     }
 
-    private static void addMutations(WriteBatch batch, int shardId, List<Mutation> mutations) throws RocksDBException {
-        for (Mutation mutation : mutations) {
+    private void addMutations(WriteBatch batch, MutationBatch.StreamChanges stream)
+            throws RocksDBException, IOException {
+        int shardId = stream.getStreamId();
+        TableBounds bounds =
+                boundsByStream.computeIfAbsent(shardId, _ -> new TableBounds(tag -> findLastKey(shardId, tag)));
+        for (Mutation mutation : stream.listLastMutations(bounds)) {
             byte[] value = mutation.value();
             if (value == null) {
                 batch.delete(createKey(shardId, mutation.key()));
             } else {
                 batch.put(createKey(shardId, mutation.key()), value);
+                bounds.addKey(mutation.key());
             }
         }
+    }
+
+    /** See {@link TableBounds.Source}. */
+    private byte[] findLastKey(int shardId, byte tag) throws IOException {
+        return runRead(database -> {
+            try (RocksIterator iterator = database.newIterator()) {
+                iterator.seekForPrev(createKey(shardId, new byte[] {(byte) (tag + 1)}));
+                iterator.status();
+                byte[] key = iterator.isValid() ? iterator.key() : new byte[0];
+                return StoreLayout.hasPrefix(key, createKey(shardId, new byte[0]))
+                        ? Arrays.copyOfRange(key, Short.BYTES, key.length)
+                        : new byte[0];
+            }
+        });
     }
 
     private void visitEntries(byte[] firstKey, BiPredicate<byte[], byte[]> visitor) throws IOException {
@@ -242,7 +304,7 @@ final class BaseStore implements AutoCloseable {
         }
     }
 
-    private RocksDB getDatabase() throws RocksDBException {
+    private synchronized RocksDB getDatabase() throws RocksDBException {
         if (closed) {
             throw new IllegalStateException("the history is closed");
         }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -80,6 +81,8 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
                         () -> {
                             boolean ready = expirer.expireFiles();
                             scrubber.scrubSlice();
+                            base.deleteDiscardedStreams();
+                            snapshots.deleteDiscardedStreams();
                             return ready;
                         },
                         failureListener));
@@ -224,6 +227,12 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     @Override
     public void registerStream(int streamId, String service) {
         appender.registerStream(streamId, service);
+    }
+
+    @Override
+    public void setDiscardedStreams(Set<Integer> streamIds) {
+        base.setDiscardedStreams(streamIds);
+        snapshotter.getStore().setDiscardedStreams(streamIds);
     }
 
     @Override

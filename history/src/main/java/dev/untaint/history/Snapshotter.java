@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a recent snapshot of each stream's store: it folds each interval of new records into a {@link BaseStore}.
@@ -19,10 +20,16 @@ final class Snapshotter {
     private static final String MANIFEST_NAME = "history-snapshots-manifest";
     private static final Codec<SnapshotManifest> MANIFEST_CODEC = Codecs.get(SnapshotManifest.class);
 
+    /** An owner with an empty store replays the records after the snapshot before it serves. */
+    private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int MIN_BATCH_DIVISOR = 16;
+
     private final Catalog catalog;
     private final BaseStore store;
     private final SegmentReader reader;
     private final int intervalBytes;
+    private long foldNanos = System.nanoTime();
     private volatile long pinnedOffset = Long.MAX_VALUE;
 
     Snapshotter(Catalog catalog, BaseStore store, int intervalBytes) {
@@ -53,15 +60,18 @@ final class Snapshotter {
         return intervalBytes;
     }
 
-    /** Folds one batch if an interval is complete or expiry waits for it, and returns whether it did. */
+    /** Folds one batch if an interval is complete or overdue, or expiry waits for it, and returns whether it did. */
     synchronized boolean foldDueRecords() throws IOException {
         // The end is read first: a pin that follows this read is at or after it.
         long endOffset = catalog.getEndOffset();
         long limitOffset = Math.min(endOffset, pinnedOffset);
         long foldedOffset = store.getFoldedOffset();
-        if (limitOffset - foldedOffset < intervalBytes && foldedOffset >= catalog.getExpirableOffset()) {
+        int minBytes =
+                System.nanoTime() - foldNanos < MAX_LAG_NANOS ? intervalBytes : intervalBytes / MIN_BATCH_DIVISOR;
+        if (limitOffset - foldedOffset < minBytes && foldedOffset >= catalog.getExpirableOffset()) {
             return false;
         }
+        foldNanos = System.nanoTime();
         store.write(MutationBatch.read(reader, foldedOffset, Math.min(limitOffset, foldedOffset + intervalBytes)));
         return true;
     }

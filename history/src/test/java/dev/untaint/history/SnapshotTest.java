@@ -6,12 +6,16 @@ import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.StoreLayout;
 import dev.untaint.core.store.StoredField;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +52,29 @@ class SnapshotTest {
             writeAllKeys(history, 11, 50);
             assertValues(rebuild.finish(), 49);
             assertThat(rebuild.recordCount).isLessThan(KEY_COUNT);
+        }
+    }
+
+    @Test
+    void discardedStreamReturnsTheSpaceOfItsSnapshot() throws IOException {
+        try (SegmentHistory history = openHistory();
+                BaseStore store = new BaseStore(directory.resolve("store"), _ -> {})) {
+            writeAllKeys(history, 0, 1);
+            long firstEndOffset = history.getEndOffset();
+            history.append(1, 1, RandomRecords.encodeRecords(List.of(new StreamRecord.Activation(1, 1))), 0);
+            writeAllKeys(history, 1, 2);
+            var reader = (SegmentReader) history.createReader();
+            store.write(MutationBatch.read(reader, 0, firstEndOffset));
+            store.writeCheckpoint(Files.createDirectory(directory.resolve("checkpoint")));
+            long diskBytes = store.getDiskBytes();
+
+            store.setDiscardedStreams(Set.of(0));
+            store.deleteDiscardedStreams();
+            store.write(MutationBatch.read(reader, firstEndOffset, history.getEndOffset()));
+
+            assertThat(store.getDiskBytes()).isLessThan(diskBytes / 2);
+            assertThat(store.readPage(0, null, PAGE_BYTES).keys()).isEmpty();
+            assertThat(store.readPage(1, null, PAGE_BYTES).keys()).isNotEmpty();
         }
     }
 
@@ -93,6 +120,45 @@ class SnapshotTest {
             pair.actual.awaitSnapshots();
             pair.reopen(pair.writeCheckpoint(() -> {}));
             pair.assertEqualStores();
+        }
+    }
+
+    /** Entries live for up to several batches, and their ids mostly increase. Each round has a new process. */
+    @Test
+    void deletionsReachEntriesOfEarlierBatchesAndProcesses() throws IOException {
+        var random = new SplittableRandom(1);
+        var expected = new InMemoryStore();
+        List<Long> liveIds = new ArrayList<>();
+        Path checkpoint = null;
+        long position = 0;
+        for (int round = 0; round < 3; round++) {
+            try (SegmentHistory history = SegmentHistory.open(
+                    directory.resolve("work" + round),
+                    checkpoint,
+                    () -> RandomRecords.TOPOLOGY,
+                    HistoryPair.SMALL_FILES,
+                    FileRepairer.NONE,
+                    _ -> {})) {
+                for (int count = 0; count < 20_000; count++) {
+                    StreamRecord record;
+                    if (liveIds.size() > random.nextInt(1_000)) {
+                        record = new StreamRecord.EffectExecuted(liveIds.remove(random.nextInt(liveIds.size())));
+                    } else {
+                        liveIds.add(position + random.nextInt(100));
+                        record = new StreamRecord.EffectAttempted(liveIds.getLast());
+                    }
+                    history.append(0, ++position, RandomRecords.encodeRecords(List.of(record)), 0);
+                    List<Mutation> mutations = new ArrayList<>();
+                    StoreLayout.forEachMutation(position, record, mutations::add);
+                    expected.write(mutations, position);
+                }
+                history.awaitSnapshots();
+                StoreRebuild rebuild = new StoreRebuild(history, 0, PAGE_BYTES);
+                assertThat(HistoryPair.formatStore(rebuild.finish())).isEqualTo(HistoryPair.formatStore(expected));
+                assertThat(rebuild.entryCount).isPositive();
+                checkpoint = Files.createDirectory(directory.resolve("checkpoint" + round));
+                history.captureCheckpoint().writeTo(checkpoint);
+            }
         }
     }
 

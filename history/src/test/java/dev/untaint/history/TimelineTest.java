@@ -10,8 +10,10 @@ import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.OwnedHistory;
 import dev.untaint.core.history.StoredStream;
+import dev.untaint.core.history.SummaryConsumer;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.history.WriteCursor;
+import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordView;
@@ -125,6 +127,43 @@ class TimelineTest {
         assertVisibleStepCount(owned, 1_500);
         history.expire(expiredOffset);
         assertVisibleStepCount(owned, 1_000);
+    }
+
+    @Test
+    void anOwnedHistoryWidensTheFirstSummaryWithVisibleEventsOnly() throws Exception {
+        history.registerStream(COPY_ID, "ledger");
+        appendCounterSteps(COPY_ID, 1_500);
+        long firstVisibleOffset = history.getEndOffset();
+        appendCounterSteps(COPY_ID, 1_000);
+        long laterOffset = history.getEndOffset();
+        appendCounterSteps(COPY_ID, 500);
+        sealAll();
+        var copy = new StoredStream(0, COPY_ID, 1, 0, 1_501, 0);
+        History owned = new OwnedHistory(history, RandomRecords.TOPOLOGY, List.of(copy), _ -> true);
+
+        assertThat(findWidenedStartOffset(owned, laterOffset))
+                .isEqualTo(findWidenedStartOffset(history, laterOffset))
+                .isBetween(firstVisibleOffset, laterOffset - 1);
+        assertThat(findWidenedStartOffset(history, firstVisibleOffset)).isLessThan(firstVisibleOffset);
+        assertThat(findWidenedStartOffset(owned, firstVisibleOffset)).isEqualTo(firstVisibleOffset);
+    }
+
+    private static long findWidenedStartOffset(History source, long fromOffset) {
+        CounterSummary total = new CounterSummary();
+        var consumer = new SummaryConsumer() {
+            @Override
+            public boolean acceptSummary(ByteSlice key, ByteSlice field, CounterSummary summary) {
+                total.addAll(summary);
+                return true;
+            }
+
+            @Override
+            public boolean acceptsEarlierEvents() {
+                return true;
+            }
+        };
+        source.createReader().summarizeField(TERM, fromOffset, Long.MAX_VALUE, 1_000, new LongArrayList(), consumer);
+        return total.getFirstOffset();
     }
 
     @Test

@@ -131,9 +131,10 @@ final class CheckpointStore {
             return;
         }
         try {
-            CheckpointManifest manifest = readManifest(found.get());
-            Path stateDirectory = Files.createDirectories(getStateDirectory(found.get()));
-            // Its publication may have stopped before the fsync, and the log is about to be cut to match it.
+            Path checkpointDirectory = DurableFiles.rewriteName(found.get());
+            CheckpointManifest manifest = readManifest(checkpointDirectory);
+            Path stateDirectory = Files.createDirectories(getStateDirectory(checkpointDirectory));
+            // Its publication may have failed at or before the fsync, and the log is about to be cut to match it.
             DurableFiles.syncPath(directory);
             newest = manifest;
             for (CheckpointManifest.StateFile file : manifest.files()) {
@@ -175,7 +176,7 @@ final class CheckpointStore {
         for (Path subdirectory : DurableFiles.findPaths(getStateDirectory(staged), BasicFileAttributes::isDirectory)) {
             DurableFiles.syncPath(subdirectory);
         }
-        DurableFiles.syncPath(DurableFiles.getParent(Files.createDirectories(directory)));
+        DurableFiles.createDirectories(directory);
         DurableFiles.publishPath(staged, getDirectory(manifest));
         List<Path> obsolete = new ArrayList<>(DurableFiles.listChildren(directory));
         obsolete.remove(getDirectory(manifest));

@@ -106,7 +106,7 @@ final class CheckpointTransfer {
     private void receiveFile(CheckpointSource source, StateFile file) throws IOException {
         Path temporaryDirectory = Files.createDirectories(receivedDirectory.resolve(file.digest() + ".tmp"));
         Path partial = temporaryDirectory.resolve("partial");
-        try (OutputStream output = Files.newOutputStream(partial)) {
+        try (OutputStream output = new WritebackOutputStream(partial, options.newThreadBuilder("writeback"))) {
             String digest = store.getParity()
                     .copyAndDigest(
                             source.requestFile(file), output, file.sizeBytes(), temporaryDirectory.resolve("parity"));

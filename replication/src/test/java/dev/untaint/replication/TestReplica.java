@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of a {@link TestGroup}, with the faults that can be injected into it. */
 final class TestReplica {
-    private static final int PORT_COUNT = 8_000;
+    private static final int PORT_COUNT = 1_000;
+
+    /** Each of the JVMs that run the tests has its own range. */
+    private static final int FIRST_PORT = 1_024 + Integer.getInteger("untaint.portPartition", 0) % 16 * PORT_COUNT;
 
     /** Ports are not reused, because concurrent tests would take that of a stopped replica. */
     private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger(new Random().nextInt(PORT_COUNT));
@@ -55,7 +58,7 @@ final class TestReplica {
     /** Picks a port below the ephemeral range, so that no connection takes it while the replica is stopped. */
     static InetSocketAddress findFreeAddress() {
         for (int attempt = 0; attempt < 100; attempt++) {
-            int port = 1024 + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
+            int port = FIRST_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT;
             try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return (InetSocketAddress) socket.getLocalSocketAddress();
             } catch (IOException inUse) {

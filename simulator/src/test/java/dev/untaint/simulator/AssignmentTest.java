@@ -9,16 +9,21 @@ import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.store.StoreLayout;
+import dev.untaint.core.store.Table;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +51,39 @@ class AssignmentTest {
     }
 
     @Test
+    void thirdProcessServesWithinTwoSecondsWhileItLoadsTheStore() {
+        List<ServiceKey> keys = IntStream.range(0, 600)
+                .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
+                .filter(key -> scenario.getShard(key).equals(home))
+                .toList();
+        keys.forEach(key -> scenario.runCommand(USER, key, add(7)));
+        scenario.runCommand(Scenario.FORGER, keys.get(100), add(100));
+        Scenario.Hold scan = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Fetch fetch
+                && fetch.keys().isEmpty()
+                && fetch.baseCursor() != null
+                && StoreLayout.hasPrefix(fetch.baseCursor(), Table.FIELD.getPrefix()));
+        List<ShardNode> hosts = listHosts(home);
+        hosts.forEach(node -> node.getProcess().crash());
+        ClientRequest query = scenario.startQuery(A, call(Program.createQuery(keys.get(150), GET)));
+        scenario.runFor(2_000);
+        assertThat(Scenario.getLastResult(query)).isEqualTo(new Value.Int(7));
+
+        scenario.startRepair();
+        scenario.runFor(1_000);
+        scenario.runCommand(USER, A, call(Program.createCommand(keys.get(151), add(1))));
+        scan.waitForMessage();
+        scan.release();
+        scenario.waitForDone();
+        for (ServiceKey key : keys) {
+            ClientRequest read = scenario.startQuery(A, call(Program.createQuery(key, GET)));
+            scenario.waitForOutcome(read);
+            assertThat(Scenario.getLastResult(read)).isEqualTo(new Value.Int(key.equals(keys.get(151)) ? 8 : 7));
+        }
+        hosts.forEach(node -> node.restart(SimulatedStore.Recovery.WIPED));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
     void replacesAStandbyOnlyAfterTheTimeOfARestart() {
         listHosts(home).stream()
                 .filter(node -> !node.equals(home))
@@ -69,6 +107,20 @@ class AssignmentTest {
         cluster.getNetwork().addPartition((sender, receiver) -> isInMajority(sender) != isInMajority(receiver));
         scenario.runFor(70_000);
         assertThat(cluster.getDurableState().getMoves()).hasSize(10).noneMatch(move -> isInMajority(move.toNodeId()));
+    }
+
+    @Test
+    void failsOverAtOnceIfOneMachineHadMostOwners() {
+        for (ShardNode node : cluster.getShardNodes()) {
+            if (isInMajority(node.getNodeId())) {
+                cluster.getLogNodes().forEach(logNode -> logNode.setFailureDomain(node.getNodeId(), "lost"));
+                node.getProcess().crash();
+            }
+        }
+        scenario.runFor(2_000);
+
+        // Each service's surviving process has one standby.
+        assertThat(cluster.getDurableState().getMoves()).hasSize(5);
     }
 
     @Test

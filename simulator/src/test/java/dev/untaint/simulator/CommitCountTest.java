@@ -67,7 +67,9 @@ class CommitCountTest {
     @ParameterizedTest
     @MethodSource("createShapes")
     void aResubmittableCommandAlsoWaitsForItsOutcome(Shape shape) {
-        assertThat(countCommits(shape.root, true, true)).isEqualTo(shape.trackedCount + 1);
+        // Without a write, all commits overlap.
+        assertThat(countCommits(shape.root, true, true))
+                .isEqualTo(shape.untrackedCount == 0 ? 1 : shape.trackedCount + 1);
     }
 
     @Test
@@ -114,7 +116,7 @@ class CommitCountTest {
                 new Scenario(new ClusterOptions(2, SERVICE_COUNT, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, options));
         IntStream.range(0, SERVICE_COUNT).forEach(service -> scenario.waitUntilServing(getKey(service)));
         if (!resubmittable) {
-            scenario.getSimulation().disableResubmission();
+            scenario.getSimulation().getDeployment().disableReplay();
         }
         ClientRequest request = scenario.getSimulation()
                 .getClients()

@@ -77,6 +77,28 @@ class ConfirmationScheduleTest {
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(10));
     }
 
+    @Test
+    void reservedWriteWithoutAConfirmationAbortsOnlyOneFence() {
+        var confirmations = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.CallerConfirm);
+        startDependentWrite();
+        confirmations.waitForMessage();
+        scenario.startRepair();
+        long startMillis = scenario.getCluster().getEvents().getMillis();
+
+        long heldMillis = 0;
+        while (scenario.getCluster().getDurableState().getEpoch() == 0) {
+            long commandStartMillis = scenario.getCluster().getEvents().getMillis();
+            assertThat(commandStartMillis - startMillis).isLessThan(3_000);
+            scenario.runCommand(USER, A, add(1));
+            long latencyMillis = scenario.getCluster().getEvents().getMillis() - commandStartMillis;
+            heldMillis += latencyMillis > 100 ? latencyMillis : 0;
+        }
+        confirmations.discard();
+
+        assertThat(heldMillis).isLessThan(1_000);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(10));
+    }
+
     private ClientRequest startDependentWrite() {
         return scenario.startCommand(USER, A, GET, call(Program.createCommand(B, GET, add(1))));
     }

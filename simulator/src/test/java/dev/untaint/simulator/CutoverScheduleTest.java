@@ -209,8 +209,15 @@ class CutoverScheduleTest {
         assertThat(getLastResult(duringLease)).isEqualTo(new Value.Int(110));
 
         scenario.waitForDone();
-        ClientRequest afterDone = clients.submit(superseded, USER, createQuery(A, GET));
-        assertThat(scenario.waitForOutcome(afterDone)).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(superseded.shard().isServing()).isFalse();
+        // Both processes have one node id, so a forwarded query reaches either of them.
+        for (int count = 0; count < 10; count++) {
+            ClientRequest afterDone = clients.submit(superseded, USER, createQuery(A, GET));
+            if (scenario.waitForOutcome(afterDone) != Outcome.UNAVAILABLE) {
+                assertThat(getLastResult(afterDone)).isEqualTo(CLEAN);
+            }
+        }
+        assertThat(superseded.shard().getMetrics().epoch()).isZero();
 
         superseded.process().crash();
         oldOwner.discard();

@@ -13,11 +13,13 @@ import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.Move;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
@@ -55,7 +57,9 @@ class FailoverTest {
         FREEZE,
         PARTITION,
         LOG_PARTITION,
-        ACKNOWLEDGEMENT_LOSS
+        ACKNOWLEDGEMENT_LOSS,
+        CALLER_PARTITION,
+        REPLY_LOSS
     }
 
     @BeforeEach
@@ -105,6 +109,29 @@ class FailoverTest {
 
         assertThat(Scenario.getLastResult(query)).isEqualTo(new Value.Int(5));
         assertThat(query.getEndMillis() - failureMillis).isLessThan(4_000);
+    }
+
+    @Test
+    void sendsHeldCallsToANewOwnerInDoublingBatches() {
+        home.getProcess().crash();
+        scenario.startQuery(A, call(Program.createQuery(B, GET)));
+        scenario.runFor(250);
+        Map<Long, Integer> callCountByMicros = new LinkedHashMap<>();
+        cluster.getNetwork().addFilter(envelope -> {
+            if (envelope.message() instanceof CallMessage.Invoke) {
+                callCountByMicros.merge(cluster.getEvents().getMicros(), 1, Integer::sum);
+            }
+            return envelope;
+        });
+        List<ClientRequest> commands = IntStream.range(0, 119)
+                .mapToObj(_ -> scenario.startCommand(USER, A, call(Program.createCommand(B, add(1)))))
+                .toList();
+        scenario.runFor(1_750);
+
+        assertThat(callCountByMicros.values()).containsExactly(16, 32, 64, 8);
+        assertThat(commands).allMatch(ClientRequest::isAcknowledged);
+        home.restart(SimulatedStore.Recovery.INTACT);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(commands.size()));
     }
 
     @Test
@@ -175,6 +202,55 @@ class FailoverTest {
 
         assertThat(listMoves()).isEmpty();
         scenario.assertPromisesHold();
+    }
+
+    @Test
+    void movesNothingForACallerThatReceivesNoReplies() {
+        int callerId = scenario.getShard(A).getNodeId();
+        partitionServices((_, receiver) -> receiver == callerId);
+        sendCommands(4_000);
+
+        assertThat(listMoves()).isEmpty();
+    }
+
+    @Test
+    void keepsAShardThatOtherCallersStillReach() {
+        int callerId = scenario.getShard(A).getNodeId();
+        ShardNode standby = cluster.getShardNodes("s1").get(1 - home.getInfo().index());
+        partitionServices((sender, receiver) -> sender == callerId && receiver == home.getNodeId());
+        for (int index = 0; index < 40; index++) {
+            scenario.getSimulation()
+                    .getClients()
+                    .submit(standby.getNewestInstance(), USER, Program.createQuery(B, GET));
+            sendCommands(100);
+        }
+
+        assertThat(listMoves()).isEmpty();
+    }
+
+    @Test
+    void forwardsNoCommandThatHasRecordedAStepToTheNextOwner() {
+        Runnable heal = startFailure(Failure.CALLER_PARTITION);
+        scenario.startQuery(B, call(Program.createQuery(A, GET)));
+        scenario.runFor(200);
+        heal.run();
+        // The callee counts as unresponsive now, so the command's call is held, and can have written nothing.
+        Scenario.Hold probes = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Probe
+                && envelope.sender() == home.getNodeId()
+                && envelope.receiver() == scenario.getShard(A).getNodeId());
+        ClientRequest command = scenario.startCommand(USER, B, GET, call(Program.createQuery(A, GET)), add(1));
+        scenario.runFor(300);
+        assertThat(command.isPending()).as("%s", command).isTrue();
+        heal = startFailure(Failure.FREEZE);
+        scenario.runFor(2_000);
+        heal.run();
+        scenario.waitForOutcome(command);
+        probes.discard();
+
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class))
+                .extracting(step -> step.request().id())
+                .containsExactly(command.getResponse().requestId());
+        assertThat(command.isRefused()).as("%s", command).isTrue();
     }
 
     @Test
@@ -288,9 +364,18 @@ class FailoverTest {
             case LOG_PARTITION ->
                 network.addPartition((sender, receiver) -> (sender == nodeId && NodeIds.isLogNode(receiver))
                         || (receiver == nodeId && NodeIds.isLogNode(sender)));
+            case CALLER_PARTITION -> partitionServices((sender, receiver) -> sender == nodeId || receiver == nodeId);
+            case REPLY_LOSS -> partitionServices((sender, _) -> sender == nodeId);
             case ACKNOWLEDGEMENT_LOSS ->
                 network.addPartition((sender, receiver) -> receiver == nodeId && NodeIds.isLogNode(sender));
         };
+    }
+
+    private Runnable partitionServices(SimulatedNetwork.Partition partition) {
+        return cluster.getNetwork()
+                .addPartition((sender, receiver) -> !NodeIds.isLogNode(sender)
+                        && !NodeIds.isLogNode(receiver)
+                        && partition.blocks(sender, receiver));
     }
 
     private void sendCommands(long durationMillis) {

@@ -12,18 +12,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.environment.ReplicaSet;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +149,30 @@ class FailureCaseTest {
         nodes.forEach(node -> node.restart(SimulatedStore.Recovery.UNFLUSHED_LOST));
 
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void commandThatRunsAnewPastRetentionGetsTheResultOfItsEarlierEffect() {
+        Program charge = createCommand(
+                A, Scenario.GET, new Instruction.Emit(EffectType.CHARGE, 0), new Instruction.Sleep(5_000));
+        Supplier<ClientRequest> submitCharge = () -> scenario.getSimulation()
+                .getClients()
+                .submit(scenario.getShard(A).getNewestInstance(), USER, charge, "key");
+        scenario.runCommand(FORGER, A, set(110));
+        ClientRequest aborted = submitCharge.get();
+        scenario.runFor(1_000);
+        scenario.startRepair(RETENTION_MILLIS / 2);
+        assertThat(scenario.waitForOutcome(aborted)).isEqualTo(Outcome.REQUEST_UNDONE);
+        scenario.runFor(2 * RETENTION_MILLIS);
+        restartShard(A, SimulatedStore.Recovery.INTACT);
+        scenario.runFor(5_000);
+
+        assertThat(scenario.waitForOutcome(submitCharge.get())).isEqualTo(Outcome.OK);
+
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(1);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Step.class))
+                .filteredOn(StreamRecord.Step::isEffectResult)
+                .hasSize(2);
     }
 
     private void restartShard(ServiceKey key, SimulatedStore.Recovery recovery) {

@@ -22,6 +22,7 @@ import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.StoreLayout;
@@ -202,6 +203,43 @@ class LossTest {
         runRepair(1_000, 3);
         assertValue(B, 12);
         assertThat(scenario.getSimulation().getSink().getDeliveries()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void resumedGroupRemovesTheMembersOfALostReplayWhichCanStillBeReverted(int group) {
+        ServiceKey key = group == 0 ? A : B;
+        scenario.runCommand(FORGER, key, add(100));
+        scenario.runCommand(USER, key, GET, add(1));
+        GroupBackup old = GroupBackup.create(cluster, group);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        old.restore();
+        assertStopped(key, group);
+
+        old.acceptLoss();
+
+        assertValue(key, 11);
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        assertValue(key, 111);
+        assertThat(cluster.getDurableState().getRepairs())
+                .extracting(Repair::kind)
+                .containsExactly(RepairKind.REPLAY, RepairKind.REVERT);
+    }
+
+    @Test
+    void resumedGroupAppliesALostRemovalThatFollowsAReplay() {
+        scenario.runCommand(FORGER, B, add(100));
+        scenario.runCommand("second", B, add(5));
+        scenario.runCommand(USER, B, GET, add(1));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        scenario.runRepair(RepairKind.REMOVE, "second");
+        old.restore();
+        assertStopped(B, 1);
+
+        old.acceptLoss();
+
+        assertValue(B, 10);
     }
 
     @Test

@@ -9,8 +9,10 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.store.Mutation;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.SimulatedNetwork;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -22,8 +24,13 @@ class PlantedBugTest {
     private static final int MAX_SEED_COUNT = 500;
 
     private static void assertDetected(String promise, String description, Consumer<Cluster> plantBug) {
+        assertDetected(promise, description, false, plantBug);
+    }
+
+    private static void assertDetected(
+            String promise, String description, boolean hasReplays, Consumer<Cluster> plantBug) {
         boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).anyMatch(seed -> {
-            RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, null);
+            RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, hasReplays, null);
             plantBug.accept(run.getSimulation().getCluster());
             return run.run().violations().stream()
                     .anyMatch(violation -> violation.promise().equals(promise)
@@ -34,6 +41,13 @@ class PlantedBugTest {
 
     private static Consumer<Cluster> plantFilter(SimulatedNetwork.Filter filter) {
         return cluster -> cluster.getNetwork().addFilter(filter);
+    }
+
+    /** A batch of deletions stays whole, since a recovery repeats one until the entries are gone. */
+    private static List<Mutation> dropFirstWrite(List<Mutation> mutations) {
+        return mutations.stream().allMatch(mutation -> mutation.value() == null)
+                ? mutations
+                : mutations.subList(1, mutations.size());
     }
 
     @Test
@@ -64,7 +78,7 @@ class PlantedBugTest {
                         .getFirst()
                         .getNewestInstance()
                         .store()
-                        .setWriteFilter(mutations -> mutations.stream().skip(1).toList()));
+                        .setWriteFilter(PlantedBugTest::dropFirstWrite));
     }
 
     @Test
@@ -106,7 +120,7 @@ class PlantedBugTest {
                 "P2",
                 "LATE_STEP",
                 plantFilter(envelope -> envelope.message() instanceof StreamMessage.LookupResult result
-                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0], 0))
+                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0], 0, 0))
                         : envelope));
     }
 
@@ -187,5 +201,23 @@ class PlantedBugTest {
                 "P5",
                 "has the report null",
                 plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.MemberEffect.class)));
+    }
+
+    @Test
+    void lostDeliveryOfAReplayBreaksExactness() {
+        assertDetected(
+                "P2",
+                "CHILDREN: missing",
+                true,
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Delivery.class)));
+    }
+
+    @Test
+    void lostCorrectedEmitsBreakEffects() {
+        assertDetected(
+                "P5",
+                "expected Pair[status=CHANGED",
+                true,
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.CallEmits.class)));
     }
 }

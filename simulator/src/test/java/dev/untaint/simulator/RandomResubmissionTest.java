@@ -2,12 +2,10 @@ package dev.untaint.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -19,15 +17,12 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ProgramGenerator;
 import dev.untaint.simulator.workload.ServiceKey;
-import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,25 +41,28 @@ class RandomResubmissionTest {
             .toList();
 
     @Test
-    void restoresTheValuesOfTheCompletedOriginalsInTheirOrder() {
-        long completedCount = 0;
-        int comparedCount = 0;
+    void restoresEveryRequestAndEveryValueButTheForgedOne() {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
-            Simulation simulation = runIncident(seed, 0);
-            DurableState state = simulation.getCluster().getDurableState();
-            ResubmissionProgress result =
-                    Objects.requireNonNull(state.getResubmissions().getFirst().result());
-            if (result.failed() == 0) {
-                Set<Long> originalIds = listRestoredOriginals(state);
-                assertThat(computeValues(state, request -> request.rerun() != null))
-                        .as("seed %d", seed)
-                        .isEqualTo(computeValues(state, request -> originalIds.contains(request.id())));
-                completedCount += result.completed();
-                comparedCount++;
+            DurableState state = runIncident(seed, 0).getCluster().getDurableState();
+            Map<String, Value> originalValues = new TreeMap<>();
+            Map<String, Value> finalValues = new TreeMap<>();
+            for (DurableRecord durable : state.getRecords()) {
+                if (durable.record() instanceof StreamRecord.Step step
+                        && step.request().principal().equals(Scenario.USER)) {
+                    assertThat(Closure.findRemoval(
+                                    state.getClosures(0), step.request().id()))
+                            .as("seed %d", seed)
+                            .isNull();
+                } else if (durable.record() instanceof StreamRecord.Compensated compensated
+                        && !compensated.key().equals(CONFIG.key())) {
+                    for (StreamRecord.FieldChange change : compensated.changes()) {
+                        originalValues.putIfAbsent(compensated.key() + "/" + change.field(), change.before());
+                        finalValues.put(compensated.key() + "/" + change.field(), change.after());
+                    }
+                }
             }
+            assertThat(finalValues).as("seed %d", seed).isNotEmpty().isEqualTo(originalValues);
         }
-        assertThat(comparedCount).isGreaterThan(SEED_COUNT / 2);
-        assertThat(completedCount).isGreaterThan((long) comparedCount * REQUEST_COUNT / 2);
     }
 
     @Test
@@ -80,9 +78,9 @@ class RandomResubmissionTest {
         events.runFor(2_000);
         simulation.submit(Scenario.FORGER, Program.createCommand(CONFIG, Scenario.set(99)));
         events.runFor(1_000);
-        ProgramGenerator generator = new ProgramGenerator(events, KEYS);
+        ProgramGenerator generator = new ProgramGenerator(events, KEYS, false);
         Stream.generate(() -> generator.drawProgram(false))
-                .filter(program -> isRepeatable(program, new HashSet<>()))
+                .filter(program -> faultCount > 0 || isRepeatable(program, new HashSet<>()))
                 .limit(REQUEST_COUNT)
                 .forEach(program -> {
                     List<Instruction> instructions = new ArrayList<>(program.instructions());
@@ -96,7 +94,9 @@ class RandomResubmissionTest {
                 .createRepair(now -> new Selector(Scenario.FORGER, 0, now, null, null), true, _ -> {});
         assertThat(events.runUntil(() -> state.getDoneEpoch() == 1, 60_000)).isTrue();
 
-        simulation.getResponder().resubmitWhenDone(1, 500);
+        simulation
+                .getAdministrator()
+                .createRepair(RepairKind.RESUBMIT, _ -> Selector.NONE, 1, List.of(), true, _ -> {});
         var faults = new FaultInjector(simulation.getCluster(), simulation.getSink(), faultCount, _ -> {});
         for (int fault = 0; fault < faultCount; fault++) {
             faults.scheduleFault(events.drawMicros(100, 500));
@@ -107,11 +107,11 @@ class RandomResubmissionTest {
         return simulation;
     }
 
-    /** Excludes timeouts, long delays, values that make an add fail, and calls of one tree that may race on a key. */
+    /** Excludes failures, timeouts, long delays, and calls of one tree that may race on a key. */
     private static boolean isRepeatable(Program program, Set<ServiceKey> usedKeys) {
         return usedKeys.add(program.target())
                 && program.instructions().stream().allMatch(instruction -> switch (instruction) {
-                    case Instruction.Compute _ -> false;
+                    case Instruction.Compute _, Instruction.Fail _ -> false;
                     case Instruction.Sleep sleep -> sleep.millis() < 100;
                     case Instruction.Send send -> send.delayMillis() < 100 && isRepeatable(send.child(), usedKeys);
                     case Instruction.Call call ->
@@ -119,51 +119,5 @@ class RandomResubmissionTest {
                     case Instruction.Put put -> put.value().add(Integer.MAX_VALUE) != null;
                     default -> true;
                 });
-    }
-
-    /** Returns the originals that ran again, with their descendants. */
-    private static Set<Long> listRestoredOriginals(DurableState state) {
-        Set<Long> ids = new HashSet<>();
-        for (StreamRecord.Step step : listSteps(state)) {
-            Rerun rerun = step.request().rerun();
-            if (rerun != null) {
-                ids.add(rerun.originalId());
-            }
-        }
-        for (StreamRecord.Step step : listSteps(state)) {
-            if (ids.contains(step.request().parentId())) {
-                ids.add(step.request().id());
-            }
-        }
-        return ids;
-    }
-
-    private static Map<String, Value> computeValues(DurableState state, Predicate<RequestInfo> isIncluded) {
-        Map<String, Value> values = new TreeMap<>();
-        for (StreamRecord.Step step : listSteps(state)) {
-            for (Op op : step.ops()) {
-                if (op instanceof Op.Write write && isIncluded.test(step.request())) {
-                    String name = step.key() + "/" + write.field();
-                    values.put(name, applyWrite(write, values.getOrDefault(name, Value.ABSENT)));
-                }
-            }
-        }
-        return values;
-    }
-
-    private static Value applyWrite(Op.Write write, Value value) {
-        return switch (write) {
-            case Op.Put put -> put.after();
-            case Op.Add add -> Objects.requireNonNull(value.add(add.delta()));
-            case Op.Apply apply -> ServiceOperation.valueOf(apply.operation()).apply(value, apply.argument());
-        };
-    }
-
-    private static List<StreamRecord.Step> listSteps(DurableState state) {
-        return state.getRecords().stream()
-                .map(DurableRecord::record)
-                .filter(StreamRecord.Step.class::isInstance)
-                .map(StreamRecord.Step.class::cast)
-                .toList();
     }
 }

@@ -11,11 +11,20 @@ import org.junit.jupiter.api.Test;
 /** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
 class RandomRunTest {
     private static final int SEED_COUNT = 2_000;
+    private static final int MIXED_SEED_COUNT = 250;
+    private static final int GROWING_MIXED_SEED_COUNT = 50;
 
     @Test
     void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
         assertThat(new RandomRun(14_004_183, RandomRun.Scale.SMALL, null).run().violations())
                 .isEmpty();
+    }
+
+    @Test
+    void retentionRefusalOfRevertMayNameStoppedRequest() {
+        RunResult result = new RandomRun(153_300_129, RandomRun.Scale.SMALL, true, null).run();
+
+        assertThat(result.violations()).isEmpty();
     }
 
     @Test
@@ -36,6 +45,19 @@ class RandomRunTest {
     }
 
     @Test
+    void everyPromiseHoldsForAllKindsOfRepairsAndSeedsReachEachRule() {
+        List<RunResult> results =
+                new ArrayList<>(SimulatorMain.runSeeds(0, MIXED_SEED_COUNT, RandomRun.Scale.SMALL, true)
+                        .toList());
+        results.addAll(SimulatorMain.runSeeds(0, GROWING_MIXED_SEED_COUNT, RandomRun.Scale.GROWING, true)
+                .toList());
+
+        assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
+        assertThat(RunResult.sumCoverage(results))
+                .allSatisfy((rule, count) -> assertThat(count).as(rule).isPositive());
+    }
+
+    @Test
     void repairFinishesOn1800ShardsOfWhichSomeAreAlwaysDown() {
         RunResult result = new RandomRun(0, RandomRun.Scale.LARGE, null).run();
 
@@ -53,7 +75,7 @@ class RandomRunTest {
 
     private static List<String> recordTranscript(long seed) {
         List<String> transcript = new ArrayList<>();
-        new RandomRun(seed, RandomRun.Scale.SMALL, transcript::add).run();
+        new RandomRun(seed, RandomRun.Scale.SMALL, seed % 2 == 1, transcript::add).run();
         return transcript;
     }
 }

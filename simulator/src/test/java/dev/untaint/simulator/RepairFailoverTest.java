@@ -146,6 +146,30 @@ class RepairFailoverTest {
         assertCommandsAreBarelyHeld();
     }
 
+    @Test
+    void coordinatorThatFailsInTheFenceHoldsNoCommandForAnElection() {
+        var fence = scenario.holdMessages(envelope -> Scenario.isInPhase(envelope, ControlMessage.RunPhase.FENCE));
+        scenario.startRepair();
+        fence.waitForMessage();
+        fence.release();
+        var directives = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.GroupDirective);
+
+        assertCommandsAreBarelyHeld();
+        directives.discard();
+    }
+
+    @Test
+    void groupDoesNotPrepareAnAttemptWhoseFenceItHasLifted() {
+        var prepare = scenario.holdMessages(envelope -> Scenario.isInPhase(envelope, ControlMessage.RunPhase.PREPARE));
+        scenario.startRepair();
+        prepare.waitForMessage();
+        scenario.runCommand(USER, A, call(Program.createQuery(getKey(LINK_COUNT), GET)), set(7));
+        prepare.release();
+        scenario.waitForDone();
+
+        assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
+    }
+
     private void assertCommandsAreBarelyHeld() {
         long endMillis = getMillis() + 2 * MAX_HOLD_MILLIS;
         while (getMillis() < endMillis) {

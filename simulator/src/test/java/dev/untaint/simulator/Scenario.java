@@ -8,11 +8,14 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
@@ -23,6 +26,7 @@ import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -165,6 +169,25 @@ final class Scenario {
 
     void startRepair() {
         startRepair(TIMEOUT_MILLIS);
+    }
+
+    /** Applies a removal or a replay of everything that {@code principal} did, and returns its id when it is done. */
+    long runRepair(RepairKind kind, String principal, Pin... pins) {
+        return runRepair(kind, now -> new Selector(principal, now - TIMEOUT_MILLIS, now, null, null), 0, pins);
+    }
+
+    /** Applies a resubmit or a revert, and returns its id when it is done. */
+    long runRepair(RepairKind kind, long targetRepairId) {
+        return runRepair(kind, _ -> Selector.NONE, targetRepairId);
+    }
+
+    private long runRepair(RepairKind kind, LongFunction<Selector> createSelector, long targetRepairId, Pin... pins) {
+        runFor(10);
+        DurableState state = getCluster().getDurableState();
+        int epoch = state.getEpoch();
+        simulation.getAdministrator().createRepair(kind, createSelector, targetRepairId, List.of(pins), true, _ -> {});
+        waitUntil("the repair is done", () -> state.getDoneEpoch() > epoch);
+        return state.getClosures(0).getLast().repairId();
     }
 
     void waitForCommit() {

@@ -75,14 +75,15 @@ class ReplicaReplacementTest {
     }
 
     @Test
-    void spareFromEarlierClusterReplacesNoNode() throws Exception {
+    void sparesFromEarlierClusterReplaceNoNode() throws Exception {
         ClusterSpec.Builder spec =
-                ProcessCluster.createRestartSpec().logSpareCount(1).settings(ClusterSpec.DEVELOPMENT_TLS_SETTINGS);
+                ProcessCluster.createRestartSpec().logSpareCount(2).settings(ClusterSpec.DEVELOPMENT_TLS_SETTINGS);
         try (ProcessCluster cluster = new ProcessCluster(directory, spec)) {
             LocalCluster nodes = cluster.getNodes();
             int nodeId = nodes.getClusterFile().getNode("log-0-0").getNodeId();
-            ReplacementTable staleTable =
-                    ReplacementTable.EMPTY.withReplacement(new Replacement(nodeId, 1, "log-spare-0"));
+            ReplacementTable staleTable = ReplacementTable.EMPTY
+                    .withReplacement(new Replacement(nodeId, 1, "log-spare-0"))
+                    .withReplacement(new Replacement(nodeId + 1, 1, "log-spare-1"));
             var tableFile = new ReplacementFile(Files.createDirectories(cluster.getDataDirectory("log-spare-0")));
             tableFile.writeTable(staleTable);
 
@@ -90,6 +91,11 @@ class ReplicaReplacementTest {
             waitForPage(nodes, "log-spare-0", "/health/ready", "earlier cluster");
             nodes.up(node -> !node.name().startsWith("log-spare"));
             cluster.runCommand("user", KEY, Op.set("note", "honest"));
+
+            new ReplacementFile(Files.createDirectories(cluster.getDataDirectory("log-spare-1")))
+                    .writeTable(staleTable);
+            nodes.startNode("log-spare-1");
+            waitForPage(nodes, "log-spare-1", "/health/ready", "earlier cluster");
 
             assertThat(cluster.readFields("s0", KEY)).containsEntry("note", Value.of("honest"));
             for (String nodeName : List.of("log-0-0", "log-0-1", "log-0-2")) {

@@ -76,6 +76,7 @@ class StoredDataTest {
                 incident.verifyFields(script);
                 incident.verifyRepair(script);
                 incident.verifyResubmission(admin);
+                incident.verifyResubmittedRequest(admin);
                 incident.verifySignOffs(admin);
                 incident.verifyTokens(script.cluster());
             }

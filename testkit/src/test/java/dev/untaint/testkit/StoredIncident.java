@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
+import dev.untaint.client.Selector;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
@@ -73,13 +75,32 @@ record StoredIncident(String suffix, int firstRepairId, int firstEpoch, String v
     }
 
     void verifyResubmission(AdminClient admin) throws InterruptedException {
-        String path = AdminClient.getResubmissionPath(String.valueOf(firstRepairId));
+        String path = AdminClient.getRepairPath(String.valueOf(firstRepairId)) + "/resubmission";
         JsonNode status = admin.get(path);
         assertThat(status.path("state").asString()).isEqualTo("done");
         assertThat(status.path("completed").asInt()).isEqualTo(1);
         assertThat(countBy(admin.getList(path + "/requests"), "/status"))
                 .isEqualTo(Map.of("completed", 1L, "skipped", 2L));
         assertThat(countBy(admin.getList(path + "/withheld"), "/kind")).isEqualTo(Map.of("unchanged_effect", 1L));
+    }
+
+    /** The request that the release has run again is never restored, and its id selects the new request. */
+    void verifyResubmittedRequest(AdminClient admin) throws InterruptedException {
+        String repairId = String.valueOf(firstRepairId);
+        for (RepairRequest request : List.of(RepairRequest.resubmit(repairId), RepairRequest.revert(repairId))) {
+            assertThatExceptionOfType(ApiException.class)
+                    .isThrownBy(() -> admin.createRepair(request, true))
+                    .withMessageContaining("earlier release");
+        }
+        JsonNode row = admin.getList(AdminClient.getRepairPath(repairId) + "/resubmission/requests?status=completed")
+                .getFirst();
+        String planId = admin.createRepair(
+                Selector.ofRequestIds(List.of(row.path("original_request_id").asString())), false);
+        admin.awaitRepair(planId, RepairStatus::isPlanned);
+        assertThat(admin.getList(AdminClient.getRepairPath(planId) + "/requests?marked=true"))
+                .map(marked -> marked.path("request_id"))
+                .containsExactly(row.path("request_id"));
+        admin.cancelRepair(planId);
     }
 
     void verifySignOffs(AdminClient admin) throws InterruptedException {

@@ -50,7 +50,7 @@ final class Execution {
     }
 
     Execution run() {
-        long id = createId(getService(Gateway.NAME).getShardId(request.user()));
+        long id = createId(getRootShardId());
         var info = new RequestInfo(id, Ids.NONE, request.user(), TraceId.NONE);
         HandlerRef<?, ?> handler = getService(Gateway.NAME)
                 .getHandler(request.kind().getHandlerName())
@@ -97,6 +97,10 @@ final class Execution {
     /** Runs {@code child} after the request that sends it. */
     void addChild(Runnable child) {
         children.add(child);
+    }
+
+    int getRootShardId() {
+        return getService(Gateway.NAME).getShardId(request.user());
     }
 
     ServiceState getService(String name) {

@@ -6,7 +6,6 @@ import dev.untaint.benchmarks.workload.UserRequest;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
@@ -50,7 +49,7 @@ public final class HistoryGenerator {
     private final Workload workload;
     private final Schedule schedule;
     private final ClusterFile cluster;
-    private final int distinctQueryCount;
+    private final short[] queryRootShardIds;
     private final Consumer<String> progress;
     private final List<Partition> partitions = new ArrayList<>();
     private final Int2ObjectMap<Partition> partitionsByShard = new Int2ObjectOpenHashMap<>();
@@ -65,13 +64,13 @@ public final class HistoryGenerator {
         this.progress = progress;
         workload = new Workload(profile);
         schedule = new Schedule(profile, workload, endMillis);
-        distinctQueryCount =
-                (int) Math.min(profile.history().distinctQueries(), schedule.countQueries(schedule.getSlotCount()));
+        queryRootShardIds = new short
+                [(int) Math.min(profile.history().distinctQueries(), schedule.countQueries(schedule.getSlotCount()))];
     }
 
     /** Makes {@code sink} receive the records of {@code shardIds}, which no other sink has. */
     public void addSink(Collection<Integer> shardIds, StreamSink sink) {
-        var partition = new Partition(shardIds, sink, schedule, distinctQueryCount);
+        var partition = new Partition(shardIds, sink, schedule, queryRootShardIds);
         partitions.add(partition);
         for (int shardId : shardIds) {
             if (partitionsByShard.put(shardId, partition) != null) {
@@ -94,7 +93,7 @@ public final class HistoryGenerator {
             runCommands(0, schedule.getSetupCount(), executor);
             runBatches(
                     0,
-                    distinctQueryCount,
+                    queryRootShardIds.length,
                     executor,
                     createQueryRunner(),
                     (steps, _) -> steps.forEach(
@@ -153,14 +152,15 @@ public final class HistoryGenerator {
             LongFunction<UserRequest> source = workload.createQuerySource();
             List<Partition.QueryStep> steps = new ArrayList<>();
             for (long index = firstIndex; index < endIndex; index++) {
-                for (Draft draft : new Execution(services, schedule, 0, source.apply(index), true).run().drafts) {
+                Execution query = new Execution(services, schedule, 0, source.apply(index), true).run();
+                queryRootShardIds[(int) index] = (short) query.getRootShardId();
+                for (Draft draft : query.drafts) {
                     if (draft instanceof Draft.Step step && !step.accesses().isEmpty()) {
                         List<Op> ops = step.accesses().stream()
                                 .map(Access::createQueryOp)
                                 .toList();
                         steps.add(new Partition.QueryStep(
                                 (int) index,
-                                Ids.getShardId(step.request().id()),
                                 step.shardId(),
                                 step.request().principal(),
                                 step.key(),

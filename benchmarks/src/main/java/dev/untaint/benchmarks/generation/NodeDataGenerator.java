@@ -6,9 +6,9 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
-import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.placement.Assignment;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.runtime.store.StoreDirectory;
 import dev.untaint.server.replica.GroupImport;
@@ -139,15 +139,16 @@ public final class NodeDataGenerator {
         }
     }
 
-    /**
-     * Returns the service's next node, on another host if there is one. The coordinator prefers a node with a store.
-     */
+    /** Selects as the coordinator would, which then prefers the node that has the store. */
     private Optional<ServiceNodeConfig> selectStandby(ServiceNodeConfig owner) {
-        return cluster.getServiceNodes().stream()
+        List<ServiceNodeConfig> others = cluster.getServiceNodes().stream()
                 .filter(node -> node.service().equals(owner.service()) && !node.equals(owner))
+                .toList();
+        return others.stream()
                 .min(Comparator.comparing(
                                 (ServiceNodeConfig node) -> node.host().equals(owner.host()))
-                        .thenComparingInt(node -> Math.floorMod(node.shardId() - owner.shardId(), NodeIds.MAX_SHARDS)));
+                        .thenComparingInt(node -> Assignment.rankStandby(
+                                owner.service(), others.size() + 1, owner.shardId(), node.shardId())));
     }
 
     private void addStore(ServiceNodeConfig node, int shardId) {

@@ -15,11 +15,14 @@ import java.util.concurrent.Executor;
  */
 final class Partition {
     /** A step of the query with {@code queryIndex} among the distinct ones. */
-    record QueryStep(int queryIndex, int rootShardId, int shardId, String principal, String key, List<Op> ops) {}
+    record QueryStep(int queryIndex, int shardId, String principal, String key, List<Op> ops) {}
 
     private final StreamSink sink;
     private final Schedule schedule;
-    private final int distinctQueryCount;
+
+    /** By the index of each distinct query. The generator fills it with the query steps. */
+    private final short[] rootShardIds;
+
     private final Int2ObjectMap<StreamBuilder> streams = new Int2ObjectLinkedOpenHashMap<>();
 
     /** In the order of their queries. They are complete before the first batch with queries is submitted. */
@@ -32,10 +35,10 @@ final class Partition {
     /** The number of query steps so far, with repetitions. It belongs to the building task. */
     private long queryStepCount;
 
-    Partition(Collection<Integer> shardIds, StreamSink sink, Schedule schedule, int distinctQueryCount) {
+    Partition(Collection<Integer> shardIds, StreamSink sink, Schedule schedule, short[] rootShardIds) {
         this.sink = sink;
         this.schedule = schedule;
-        this.distinctQueryCount = distinctQueryCount;
+        this.rootShardIds = rootShardIds;
         shardIds.stream().sorted().forEach(shardId -> streams.put(shardId.intValue(), new StreamBuilder(shardId)));
     }
 
@@ -76,13 +79,12 @@ final class Partition {
     private void addQueries(long endQueryIndex) {
         for (; endQueryIndex > 0 && !querySteps.isEmpty(); queryStepCount++) {
             QueryStep step = querySteps.get((int) (queryStepCount % querySteps.size()));
-            long queryIndex = queryStepCount / querySteps.size() * distinctQueryCount + step.queryIndex;
+            long queryIndex = queryStepCount / querySteps.size() * rootShardIds.length + step.queryIndex;
             if (queryIndex >= endQueryIndex) {
                 return;
             }
             streams.get(step.shardId)
-                    .addQueryRead(
-                            schedule.createQueryId(queryIndex, step.rootShardId), step.principal, step.key, step.ops);
+                    .addQueryRead(schedule.createQueryId(queryIndex, rootShardIds), step.principal, step.key, step.ops);
         }
     }
 }

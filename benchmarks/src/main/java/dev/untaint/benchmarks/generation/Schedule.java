@@ -27,7 +27,7 @@ final class Schedule {
     private final double slotsPerMilli;
     private final double queriesPerSlot;
     private final int maxSlotsPerMilli;
-    private final int maxQueriesPerMilli;
+    private final double queriesPerMilli;
     private final long startMillis;
     private final @Nullable LaterHistory laterHistory;
 
@@ -42,7 +42,8 @@ final class Schedule {
         slotCount = setupCount + incidentCount + (long) (history.laterCommands() * slotsPerCommand);
         slotsPerMilli = history.commandsPerSecond() * slotsPerCommand / 1_000;
         queriesPerSlot = profile.traffic().queryShare() / (1 - profile.traffic().queryShare());
-        if (slotsPerMilli * queriesPerSlot >= Ids.SEQUENCE_COUNT - 1) {
+        queriesPerMilli = slotsPerMilli * queriesPerSlot;
+        if (queriesPerMilli >= Ids.SEQUENCE_COUNT - 1) {
             throw new InvalidProfileException(
                     "history.commands_per_second %d and traffic.query_share %s exceed %d queries per millisecond"
                             .formatted(
@@ -51,7 +52,6 @@ final class Schedule {
                                     Ids.SEQUENCE_COUNT));
         }
         maxSlotsPerMilli = (int) slotsPerMilli + 2;
-        maxQueriesPerMilli = (int) (slotsPerMilli * queriesPerSlot) + 2;
         startMillis = endMillis - (long) (slotCount / slotsPerMilli);
     }
 
@@ -78,9 +78,25 @@ final class Schedule {
         return (long) (Math.max(0, slot - setupCount) * queriesPerSlot);
     }
 
-    long createQueryId(long queryIndex, int shardId) {
-        long timeMillis = startMillis + (long) ((setupCount + queryIndex / queriesPerSlot) / slotsPerMilli);
-        return Ids.create(timeMillis, shardId, true, (int) (queryIndex % maxQueriesPerMilli));
+    /**
+     * Returns the id of a query. As on a shard, its sequence number counts that shard's queries in its millisecond.
+     *
+     * @param rootShardIds by the index of each distinct query
+     */
+    long createQueryId(long queryIndex, short[] rootShardIds) {
+        long millis = (long) (queryIndex / queriesPerMilli);
+        int distinctIndex = (int) (queryIndex % rootShardIds.length);
+        short shardId = rootShardIds[distinctIndex];
+        long firstIndex = Math.max(0, (long) (millis * queriesPerMilli) - 1);
+        while ((long) (firstIndex / queriesPerMilli) < millis) {
+            firstIndex++;
+        }
+        int sequence = 0;
+        for (long index = firstIndex; index < queryIndex; index++) {
+            distinctIndex = (distinctIndex == 0 ? rootShardIds.length : distinctIndex) - 1;
+            sequence += rootShardIds[distinctIndex] == shardId ? 1 : 0;
+        }
+        return Ids.create(getTimeMillis(setupCount) + millis, shardId, true, sequence);
     }
 
     /** Returns the commands of the slots from {@code firstSlot} to before {@code endSlot}; null for an empty slot. */

@@ -6,6 +6,8 @@ import dev.untaint.benchmarks.verification.SliceTask;
 import dev.untaint.benchmarks.verification.SliceVerifier;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
+import dev.untaint.launcher.LaunchException;
+import dev.untaint.launcher.LocalCluster;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -17,18 +19,39 @@ public final class LocalLogHost implements LogHost {
     private static final long HEAP_BYTES_PER_SLICE = 4L << 30;
     private static final int CORES_PER_SLICE = 4;
 
+    /** Stops a node gracefully, and returns when it is ready again. */
+    public interface NodeRestarter {
+        void restartNode(LogNodeConfig node) throws IOException, InterruptedException;
+    }
+
     private final ClusterFile cluster;
     private final Function<String, Optional<ProcessHandle>> findProcess;
+    private final NodeRestarter restarter;
     private final RetryPolicy retries;
     private final Semaphore slicePermits = new Semaphore(Math.clamp(
             Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SLICE,
             1,
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_SLICE)));
 
+    public LocalLogHost(LocalCluster cluster, Consumer<String> progress) {
+        this(
+                cluster.getClusterFile(),
+                cluster::findProcess,
+                node -> {
+                    cluster.stop(node.name());
+                    cluster.up(node::equals);
+                },
+                progress);
+    }
+
     /** {@code findProcess} takes the name of a node. */
     public LocalLogHost(
-            ClusterFile cluster, Function<String, Optional<ProcessHandle>> findProcess, Consumer<String> progress) {
+            ClusterFile cluster,
+            Function<String, Optional<ProcessHandle>> findProcess,
+            NodeRestarter restarter,
+            Consumer<String> progress) {
         this.findProcess = findProcess;
+        this.restarter = restarter;
         this.cluster = cluster;
         retries = RetryPolicy.createDefault(progress);
     }
@@ -43,6 +66,15 @@ public final class LocalLogHost implements LogHost {
     @Override
     public ProcessUsage readUsage(LogNodeConfig node) throws IOException {
         return ProcessUsage.read(getProcess(node));
+    }
+
+    @Override
+    public void restartNode(LogNodeConfig node) throws IOException, InterruptedException {
+        try {
+            restarter.restartNode(node);
+        } catch (LaunchException e) {
+            throw new IOException("cannot restart node " + node.name() + ": " + e.getMessage(), e);
+        }
     }
 
     @Override

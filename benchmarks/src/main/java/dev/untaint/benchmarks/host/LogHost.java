@@ -14,4 +14,7 @@ public interface LogHost extends SlicedVerification.Runner {
     long evictFiles(LogNodeConfig node) throws IOException, InterruptedException;
 
     ProcessUsage readUsage(LogNodeConfig node) throws IOException, InterruptedException;
+
+    /** Stops {@code node} gracefully, and returns when its new process is ready. */
+    void restartNode(LogNodeConfig node) throws IOException, InterruptedException;
 }

@@ -21,6 +21,7 @@ public final class LogHostServer implements AutoCloseable {
     static final String EVICT_PATH = "/evict/";
 
     static final String USAGE_PATH = "/usage/";
+    static final String RESTART_PATH = "/restart/";
     static final String VERIFY_PATH = "/verify/";
 
     private interface Route<T> {
@@ -36,6 +37,10 @@ public final class LogHostServer implements AutoCloseable {
         server = HttpServer.create(address, 0);
         addRoute(EVICT_PATH, Long.class, (node, _) -> host.evictFiles(node));
         addRoute(USAGE_PATH, ProcessUsage.class, (node, _) -> host.readUsage(node));
+        addRoute(RESTART_PATH, String.class, (node, _) -> {
+            host.restartNode(node);
+            return node.name();
+        });
         addRoute(VERIFY_PATH, SliceResult.class, (node, body) -> host.verifySlice(node, SliceTask.decode(body)));
         server.setExecutor(threads);
         server.start();

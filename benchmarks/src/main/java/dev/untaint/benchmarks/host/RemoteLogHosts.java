@@ -45,6 +45,11 @@ public final class RemoteLogHosts implements LogHost, AutoCloseable {
     }
 
     @Override
+    public void restartNode(LogNodeConfig node) throws IOException, InterruptedException {
+        call(node, LogHostServer.RESTART_PATH, HttpRequest.BodyPublishers.noBody(), String.class);
+    }
+
+    @Override
     public SliceResult verifySlice(LogNodeConfig replica, SliceTask task) throws IOException, InterruptedException {
         return call(
                 replica,

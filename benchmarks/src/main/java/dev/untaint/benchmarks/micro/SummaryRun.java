@@ -18,13 +18,16 @@ import dev.untaint.core.report.block.RowSink;
 import dev.untaint.core.report.change.ChangeSummary;
 import dev.untaint.core.report.exposed.ExposedCount;
 import dev.untaint.core.report.member.MemberList;
+import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.ShardAccess;
 import dev.untaint.core.report.scan.ShardEvaluation;
+import dev.untaint.core.report.scan.TraceResult;
 import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.core.trace.Tracer;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.transport.BackgroundPool;
 import java.io.ByteArrayInputStream;
@@ -50,9 +53,11 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
     }
 
     private final List<GroupClosure> groups;
+    private final List<Tracer> tracers;
     private final int threadCount;
 
-    SummaryRun(List<GroupClosure> groups, int threadCount) {
+    SummaryRun(List<GroupClosure> groups, List<Tracer> tracers, int threadCount) {
+        this.tracers = tracers;
         this.groups = groups;
         this.threadCount = threadCount;
     }
@@ -105,7 +110,11 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
         PartOutput output = new PartOutput(RowJson::encodeRow, block -> blocks.add(block.encode()));
         try (BackgroundPool pool = new BackgroundPool(Runnable::run, threadCount)) {
             Supplier<ReportPart> task = () -> {
-                part.produceBlocks(group, group.createScan(new ScanTasks(pool), createMemory()), this, output);
+                ClosureScan scan = group.createScan(new ScanTasks(pool), createMemory());
+                TraceResult traced = part == ReportPart.PREVIEW
+                        ? TraceResult.tryCopy(tracers.get(group.group()), group.closure(), scan.memory())
+                        : null;
+                part.produceBlocks(group, scan.withTraceResult(traced), this, output);
                 return part;
             };
             pool.submit(task, result::complete, result::completeExceptionally);

@@ -43,6 +43,7 @@ public final class SweepBenchmark {
     private static final int BACKGROUND_THREADS = 2;
     private static final long QUERY_INTERVAL_NANOS = 1_000_000;
     private static final long IDLE_PHASE_MILLIS = 3_000;
+    private static final long TRACE_PHASE_MILLIS = 1_500;
     private static final long TIMEOUT_SECONDS = 300;
     private static final int QUERIED_KEYS = 1_000;
 
@@ -76,11 +77,13 @@ public final class SweepBenchmark {
             group.connect(shard);
             loop.run(shard::start);
             SweepBenchmark benchmark = new SweepBenchmark(loop, shard);
-            benchmark.measurePhase("warm-up", System::gc, startIdleTimer());
+            benchmark.measurePhase("warm-up", System::gc, startIdleTimer(IDLE_PHASE_MILLIS));
             benchmark.measurePhase("stage", group::stage, group.staged);
+            // The other groups still trace, and the staging rounds follow.
+            benchmark.measurePhase("trace", () -> {}, startIdleTimer(TRACE_PHASE_MILLIS));
             benchmark.measurePhase("sweep", group::commit, group.finished);
             // The store and the compilers still work after the repair has finished.
-            benchmark.measurePhase("cool-down", () -> {}, startIdleTimer());
+            benchmark.measurePhase("cool-down", () -> {}, startIdleTimer(IDLE_PHASE_MILLIS));
             System.out.printf(
                     Locale.ROOT,
                     "changed_fields=%d appended_bytes=%d%n",
@@ -120,8 +123,8 @@ public final class SweepBenchmark {
                 latencyMicros.getMaxValue() / 1e3);
     }
 
-    private static CompletableFuture<Boolean> startIdleTimer() {
-        return new CompletableFuture<Boolean>().completeOnTimeout(true, IDLE_PHASE_MILLIS, TimeUnit.MILLISECONDS);
+    private static CompletableFuture<Boolean> startIdleTimer(long delayMillis) {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
     }
 
     /** A service whose every handler is a query of one field. */

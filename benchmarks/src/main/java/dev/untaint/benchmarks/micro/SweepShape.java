@@ -91,13 +91,15 @@ enum SweepShape {
                     getKey(index), getField(index), index + 1L, clean, List.of(), this == LARGE ? LARGE_BYTES : 0);
         }
         long timeMillis = Ids.START_MILLIS + index;
-        String payload = "{\"seller\":\"seller-" + random.nextInt(6_000) + "\",\"subject\":\"You earned "
-                + random.nextInt(20_000) + " cents\"}";
+        String seller = "seller-" + random.nextInt(6_000);
+        String payload =
+                "{\"seller\":\"" + seller + "\",\"subject\":\"You earned " + random.nextInt(20_000) + " cents\"}";
         return new FeedItem.MemberEffect(
                 Ids.create(timeMillis + random.nextInt(50), 0, false, 0),
                 Ids.create(timeMillis, 1, false, 0),
                 "email",
-                payload.getBytes(StandardCharsets.UTF_8));
+                payload.getBytes(StandardCharsets.UTF_8),
+                seller);
     }
 
     private Value createValue(Random random) {

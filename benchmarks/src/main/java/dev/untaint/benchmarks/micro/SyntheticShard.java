@@ -8,22 +8,25 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Owns a new stream in place of its shard, and appends records that its caller provides. It never resends, so a lost
- * message or a failover ends in a timeout. One thread calls it; the listener runs on its event loop.
+ * Owns a new stream in place of its shard, and appends records that its caller provides. It resends what a lagging
+ * leader has refused, but a failover ends in a timeout. One thread calls it; the listener runs on its loop.
  */
 final class SyntheticShard implements TransportListener, AutoCloseable {
     private static final int MAX_APPENDS_IN_FLIGHT = 16;
     private static final long TIMEOUT_SECONDS = 30;
+    private static final long RESEND_MILLIS = 250;
 
     private final NodeHost host;
     private final Network network;
     private final Semaphore window = new Semaphore(MAX_APPENDS_IN_FLIGHT);
     private final CompletableFuture<Grant> grant = new CompletableFuture<>();
+    private final ArrayDeque<StreamMessage.Append> unacknowledged = new ArrayDeque<>();
     private long sequence;
     private long position;
     private long acknowledgedSequence;
@@ -52,7 +55,10 @@ final class SyntheticShard implements TransportListener, AutoCloseable {
         var append = new StreamMessage.Append(
                 owner.writerEpoch(), ++sequence, position + 1, recordCount, records, 0, null, false);
         position += recordCount;
-        host.getLoop().execute(() -> network.send(owner.leaderNodeId(), append));
+        host.getLoop().execute(() -> {
+            unacknowledged.add(append);
+            network.send(owner.leaderNodeId(), append);
+        });
     }
 
     void waitUntilDurable() throws InterruptedException {
@@ -61,8 +67,13 @@ final class SyntheticShard implements TransportListener, AutoCloseable {
     }
 
     private void acquireWindow(int appendCount) throws InterruptedException {
-        if (!window.tryAcquire(appendCount, TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-            throw new IllegalStateException("no append was acknowledged for " + TIMEOUT_SECONDS + " s");
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+        int leaderNodeId = grant.join().leaderNodeId();
+        while (!window.tryAcquire(appendCount, RESEND_MILLIS, TimeUnit.MILLISECONDS)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException("no append was acknowledged for " + TIMEOUT_SECONDS + " s");
+            }
+            host.getLoop().execute(() -> unacknowledged.forEach(append -> network.send(leaderNodeId, append)));
         }
     }
 
@@ -73,6 +84,7 @@ final class SyntheticShard implements TransportListener, AutoCloseable {
         } else if (message instanceof StreamMessage.AppendAck ack && ack.sequence() > acknowledgedSequence) {
             window.release((int) (ack.sequence() - acknowledgedSequence));
             acknowledgedSequence = ack.sequence();
+            unacknowledged.removeIf(append -> append.sequence() <= ack.sequence());
         }
     }
 

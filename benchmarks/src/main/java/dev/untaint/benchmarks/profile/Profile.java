@@ -3,6 +3,8 @@ package dev.untaint.benchmarks.profile;
 import static dev.untaint.benchmarks.profile.InvalidProfileException.requirePositive;
 import static dev.untaint.benchmarks.profile.InvalidProfileException.requireRange;
 
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.Selector;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,13 +18,11 @@ public record Profile(
         Traffic traffic,
         History history,
         Attack attack,
+        Repair repair,
         Timing timing,
         Faults faults) {
 
     public Profile {
-        if (history.generated() && timing.resubmits()) {
-            throw new InvalidProfileException("timing.resubmission_timeout_seconds must be 0 with history.generated");
-        }
         // At least half of the history's commands are user requests, and each forged request replaces one.
         long slotCount = (long) ((attack.endShare() - attack.startShare()) * history.commands() / 2);
         if (attack.getForgedCount() > slotCount) {
@@ -180,40 +180,59 @@ public record Profile(
     }
 
     /**
+     * How the attack is undone.
+     *
+     * @param reconcilePayouts whether bank transfers have a reconciler, which keeps them in the ledger
+     */
+    public record Repair(RepairRequest.Mode mode, boolean reconcilePayouts) {
+        public Repair {
+            if (mode != RepairRequest.Mode.REMOVE && mode != RepairRequest.Mode.REPLAY) {
+                throw new InvalidProfileException("repair.mode must be remove or replay, but is " + mode);
+            }
+        }
+
+        /** Returns the request that undoes all commands of {@code principal}. */
+        public RepairRequest createRequest(String principal) {
+            return new RepairRequest(mode, Selector.ofPrincipal(principal), null, List.of());
+        }
+    }
+
+    /**
      * The lengths of the phases with live traffic.
      *
+     * @param rampUpSeconds the first part of {@code warmupSeconds}, in which the rate rises linearly from 0
      * @param baselineSeconds the measured period before the repair, after {@code warmupSeconds}
      * @param leadInSeconds the traffic before the repair is submitted
      * @param cooldownSeconds the traffic after it is done
-     * @param resubmissionTimeoutSeconds 0 leaves the undone settlements undone
      * @param summaryTimeoutSeconds if positive, a plan and its summary are timed before the repair
      */
     public record Timing(
             int warmupSeconds,
+            int rampUpSeconds,
             int baselineSeconds,
             int leadInSeconds,
             int cooldownSeconds,
             int repairTimeoutSeconds,
-            int resubmissionTimeoutSeconds,
             int summaryTimeoutSeconds) {
         public Timing {
             requirePositive("timing.warmup_seconds", warmupSeconds);
+            requireRange("timing.ramp_up_seconds", rampUpSeconds, 0, warmupSeconds);
             requirePositive("timing.baseline_seconds", baselineSeconds);
             requirePositive("timing.lead_in_seconds", leadInSeconds);
             requirePositive("timing.cooldown_seconds", cooldownSeconds);
             requirePositive("timing.repair_timeout_seconds", repairTimeoutSeconds);
-            requireRange("timing.resubmission_timeout_seconds", resubmissionTimeoutSeconds, 0, 86_400);
             requireRange("timing.summary_timeout_seconds", summaryTimeoutSeconds, 0, 86_400);
-        }
-
-        public boolean resubmits() {
-            return resubmissionTimeoutSeconds > 0;
         }
     }
 
     /** The nodes to kill {@code delayMillis} after the repair is submitted, and to start {@code downMillis} later. */
     public record Faults(
-            boolean killLogLeader, boolean killCoordinator, double killShardShare, int delayMillis, int downMillis) {
+            boolean killLogLeader,
+            boolean killCoordinator,
+            boolean killHotKeyHosts,
+            double killShardShare,
+            int delayMillis,
+            int downMillis) {
         public Faults {
             requireRange("faults.kill_shard_share", killShardShare, 0, 1);
             requireRange("faults.delay_millis", delayMillis, 0, 600_000);
@@ -221,7 +240,7 @@ public record Profile(
         }
 
         public boolean killsAnyNode() {
-            return killLogLeader || killCoordinator || killShardShare > 0;
+            return killLogLeader || killCoordinator || killHotKeyHosts || killShardShare > 0;
         }
     }
 }

@@ -1,13 +1,13 @@
 package dev.untaint.benchmarks.verification;
 
 import dev.untaint.benchmarks.load.SampleLog;
+import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.examples.tamberlo.Seller;
+import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.oracle.Oracle;
-import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import java.util.Collection;
@@ -28,12 +28,14 @@ public final class RepairVerifier implements AutoCloseable {
 
     private final List<GroupClient> groups;
     private final KeyReader reader;
+    private final Map<String, String> applicationSettings;
     private final Consumer<String> progress;
     private final Tasks tasks = new Tasks();
 
     /** {@code leaderNames} are the last known leaders, which are asked first. */
     public RepairVerifier(ClusterFile cluster, Set<String> leaderNames, KeyReader reader, RetryPolicy retries) {
         this.reader = reader;
+        applicationSettings = cluster.applicationSettings();
         this.progress = retries.log();
         groups = IntStream.range(0, cluster.getLogGroupCount())
                 .mapToObj(group -> new GroupClient(
@@ -47,7 +49,7 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /** The findings, and the first few violations of each check. The repair is right if there are none. */
-    public record Outcome(RepairFindings findings, long restoredSettlements, List<String> violations) {}
+    public record Outcome(RepairFindings findings, List<String> violations) {}
 
     public Closure readClosure(String repairId) throws InterruptedException {
         var timer = new StageTimer(progress);
@@ -57,7 +59,7 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /** {@code samples} holds the requests of every phase. */
-    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples, boolean resubmitted)
+    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples)
             throws InterruptedException {
         progress.accept("Verifying with the oracle");
         var timer = new StageTimer(progress);
@@ -68,8 +70,7 @@ public final class RepairVerifier implements AutoCloseable {
                     List.of(closure.toRepair(Workload.ATTACKER)),
                     ReportChecks::evaluateOperation,
                     storedValues::addKey);
-            var settlements = new SettlementCheck();
-            long byteCount = exportHistory(oracle, resubmitted ? settlements::addStep : _ -> {});
+            long byteCount = exportHistory(oracle);
             timer.finishStage("exported the history, %,d MiB,".formatted(byteCount >> 20));
 
             Verification verification = oracle.replay();
@@ -85,7 +86,7 @@ public final class RepairVerifier implements AutoCloseable {
             timer.finishStage("checked the changes");
             Map<String, Map<String, Long>> effectCounts = ReportChecks.countEffects(Tasks.getResults(effects));
             timer.finishStage("counted the effects");
-            long keyCount = storedValues.check(verification);
+            long keyCount = storedValues.check(verification::checkFinalValues);
             timer.finishStage("checked %,d keys of the shards".formatted(keyCount));
 
             Verdict verdict = verification.finish();
@@ -93,11 +94,6 @@ public final class RepairVerifier implements AutoCloseable {
             if (keyCount != verification.getKeyCount()) {
                 violations.add("the verifier read " + keyCount + " keys, expected " + verification.getKeyCount());
             }
-            long restoredCount = settlements.check(
-                    closure::contains,
-                    seller ->
-                            verification.getExpectedValues(Seller.NAME, seller).get(Seller.PAYOUT_RATE.name()),
-                    violations);
             Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
             var findings = new RepairFindings(
                     Tasks.getResult(suspectCount),
@@ -105,9 +101,10 @@ public final class RepairVerifier implements AutoCloseable {
                     statistics.getStepsPerMember(),
                     verdict.stepCount(),
                     changeCounts,
-                    effectCounts);
+                    effectCounts,
+                    null);
             timer.finishStage("counted the key-level suspects");
-            return new Outcome(findings, restoredCount, violations);
+            return new Outcome(findings, violations);
         }
     }
 
@@ -128,8 +125,18 @@ public final class RepairVerifier implements AutoCloseable {
                 statistics.getStepsPerMember(),
                 verdict.stepCount(),
                 slices.getChangeCounts(),
-                Tasks.getResult(effectCounts));
-        return new Outcome(findings, 0, violations);
+                Tasks.getResult(effectCounts),
+                null);
+        return new Outcome(findings, violations);
+    }
+
+    /** Like {@link #verify}, for a replay. */
+    public Outcome verifyReplay(RepairStatus status, Closure closure, Collection<SampleLog> samples, Profile profile)
+            throws InterruptedException {
+        progress.accept("Verifying with the oracle, which runs the handlers serially");
+        return new ReplayVerifier(
+                        groups, reader, new ServiceApplication(new Tamberlo().services(applicationSettings)), progress)
+                .verify(status, closure, samples, profile);
     }
 
     @Override
@@ -144,9 +151,9 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /** Returns the number of bytes received. The pages have no trace ids, which the selector does not use. */
-    private long exportHistory(Oracle oracle, Consumer<Step> listener) throws InterruptedException {
+    private long exportHistory(Oracle oracle) throws InterruptedException {
         List<Future<Long>> exports = tasks.startAll(
-                groups, group -> HistoryExport.readPages(group, page -> oracle.readHistoryPage(page, listener)));
+                groups, group -> HistoryExport.readPages(group, page -> oracle.readHistoryPage(page, _ -> {})));
         return Tasks.getResults(exports).stream().mapToLong(count -> count).sum();
     }
 }

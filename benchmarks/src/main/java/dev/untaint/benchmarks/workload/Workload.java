@@ -47,6 +47,11 @@ public final class Workload {
         scheduleForgeries(profile.attack());
     }
 
+    /** Returns the time in which an open loop reaches its rate. Later phases find the cluster warm. */
+    public int getRampUpSeconds(Phase phase) {
+        return phase == Phase.BASELINE ? profile.timing().rampUpSeconds() : 0;
+    }
+
     /** Returns the number of user requests of {@code phase}. The live phases are unbounded. */
     public long countRequests(Phase phase) {
         return switch (phase) {

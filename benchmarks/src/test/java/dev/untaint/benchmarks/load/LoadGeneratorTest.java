@@ -79,6 +79,14 @@ class LoadGeneratorTest {
     }
 
     @Test
+    void rampUpRaisesTheRateLinearlyAndThenKeepsIt() {
+        assertThat(List.of(0L, 125L, 500L, 700L))
+                .extracting(nanos -> OpenLoopDriver.applyRampUp(nanos, 1_000))
+                .containsExactly(0L, 500L, 1_000L, 1_200L);
+        assertThat(OpenLoopDriver.applyRampUp(125, 0)).isEqualTo(125);
+    }
+
+    @Test
     void slicesCoverAPhaseOnceDespiteOverload() {
         isOverloaded = ordinal -> ordinal % 3 == 0;
         responsesAllowed.complete(true);

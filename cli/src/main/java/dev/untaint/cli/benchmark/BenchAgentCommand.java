@@ -67,16 +67,14 @@ public final class BenchAgentCommand {
 
     @Command(
             name = "log",
-            description =
-                    "Evicts, measures and verifies this host's log nodes for bench --log-agent-port, until SIGTERM.")
+            description = "Controls and verifies this host's log nodes for bench --log-agent-port, until SIGTERM.")
     void serveLogNodes(
             @Mixin DirectoryOption directory,
             @Parameters(paramLabel = "HOST") String host,
             @Parameters(paramLabel = "PORT") int port)
             throws IOException, InterruptedException {
         LocalCluster cluster = directory.openCluster();
-        var logHost = new LocalLogHost(
-                cluster.getClusterFile(), cluster::findProcess, new BenchmarkPrinter(getOut())::printProgress);
+        var logHost = new LocalLogHost(cluster, new BenchmarkPrinter(getOut())::printProgress);
         try (var server = new LogHostServer(new InetSocketAddress(host, port), cluster.getClusterFile(), logHost)) {
             getOut().printf("The log agent listens on %s.%n", server.getAddress());
             Thread.currentThread().join();

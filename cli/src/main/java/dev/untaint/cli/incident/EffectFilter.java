@@ -13,7 +13,7 @@ final class EffectFilter {
     @Option(names = "--type", paramLabel = "NAME", description = "The type of the effects.")
     @Nullable String type;
 
-    @Option(names = "--status", paramLabel = "STATUS", description = "Such as irreversible or unknown.")
+    @Option(names = "--status", paramLabel = "STATUS", description = "Such as irreversible, changed or held.")
     @Nullable String status;
 
     /** Returns the chosen categories of a worklist's summary. */

@@ -26,9 +26,12 @@ final class ProgressPrinter {
         lastState = status.getState();
         nextTime = Instant.now().plus(INTERVAL);
         String blockers = status.getBlockedOn().isEmpty() ? "" : " on " + String.join(", ", status.getBlockedOn());
-        out.println(TerminalText.escape("Repair %s: %s%s, %,d tainted requests%s"
-                .formatted(
-                        status.getId(), lastState, blockers, status.getTaintedRequests(), describeProgress(status))));
+        String counts = status.isReplay()
+                ? "%,d requests removed, %,d run again"
+                        .formatted(status.getTaintedRequests(), status.getRerunRequests())
+                : "%,d tainted requests".formatted(status.getTaintedRequests());
+        out.println(TerminalText.escape("Repair %s: %s%s, %s%s"
+                .formatted(status.getId(), lastState, blockers, counts, describeProgress(status))));
     }
 
     private static String describeProgress(RepairStatus status) {

@@ -3,6 +3,7 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.selector.SelectorOptions;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApplyBound;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import java.util.List;
@@ -27,7 +28,9 @@ import tools.jackson.databind.json.JsonMapper;
             ExportCommand.class,
             WorklistCommand.class,
             SignOffCommand.class,
-            ResubmitCommand.class
+            ReleaseCommand.class,
+            RestoreCommand.Resubmit.class,
+            RestoreCommand.Revert.class
         })
 public final class RepairCommand {
     private static final int MAX_NAMED_IDS = 100;
@@ -52,6 +55,11 @@ public final class RepairCommand {
         @Option(names = "--unbounded", description = "Commits a closure of any size.")
         boolean unbounded;
 
+        @Option(
+                names = "--keep-pinned-writes",
+                description = "Confirms that pinned fields keep the writes of marked requests.")
+        boolean keepPinnedWrites;
+
         ApplyBound toApplyBound(RepairStatus status) {
             Long reviewed = reviewedRequests;
             if (reviewed == null && maxTaintedRequests == null && !unbounded) {
@@ -62,7 +70,7 @@ public final class RepairCommand {
                 }
                 reviewed = planned.asLong(0);
             }
-            return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded);
+            return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded, keepPinnedWrites);
         }
     }
 
@@ -70,6 +78,14 @@ public final class RepairCommand {
     int planRepair(
             @Mixin ConnectionOptions options,
             @Mixin SelectorOptions selection,
+            @Option(names = "--replay", description = "Runs the tainted requests again, instead of removing them.")
+                    boolean replay,
+            @Mixin PinOptions pinOptions,
+            @Option(
+                            names = "--allow-undone",
+                            description =
+                                    "Accepts commands that are all undone. No resubmit or revert then restores them.")
+                    boolean allowsUndone,
             @Option(names = "--no-preview", description = "Prints only the counts.") boolean noPreview)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
@@ -77,9 +93,16 @@ public final class RepairCommand {
             if (!selector.equals(new Selector(selector.principal(), selector.from(), selector.to(), null, null))) {
                 printSelection(options, admin.checkSelection(selector));
             }
-            String id = admin.createRepair(selector, false);
+            RepairRequest request = replay ? RepairRequest.replay(selector) : RepairRequest.remove(selector);
+            String id = admin.createRepair(request.withPins(pinOptions.pins), false);
             RepairStatus status = awaitWithProgress(options, admin, id, RepairStatus::isPlanned);
-            if (status.isPlanned() && status.getMarkedRequests() == 0) {
+            if (status.isPlanned()
+                    && status.getMarkedRequests() == 0
+                    && !(allowsUndone
+                            && admin.checkSelection(selector)
+                                            .path("undone_requests")
+                                            .asLong()
+                                    > 0)) {
                 admin.cancelRepair(id);
                 StatusPrinter.printStatus(options, admin.getRepair(id));
                 status.json().path("warnings").forEach(warning -> options.printNote("warning: " + warning.asString()));
@@ -153,7 +176,8 @@ public final class RepairCommand {
             }
             boolean complete = true;
             if (options.json) {
-                for (String list : List.of("requests", "changes", "effects", "violations")) {
+                for (String list : List.of(
+                        "requests", "changes", "effects", "violations", "responses", "stopped", "pinned-writes")) {
                     complete &= ListExport.printLines(
                             options,
                             admin,
@@ -196,7 +220,8 @@ public final class RepairCommand {
                     "state",
                     "marked_requests",
                     "tainted_requests",
-                    "changed_fields");
+                    "changed_fields",
+                    "mode");
         }
     }
 
@@ -223,12 +248,12 @@ public final class RepairCommand {
                         selection.path("excluded_requests").asLong()));
     }
 
-    private static void printApplyHint(ConnectionOptions options, RepairStatus status) {
+    static void printApplyHint(ConnectionOptions options, RepairStatus status) {
         options.printNote("Nothing has changed. To undo: " + options.formatCommand("repair apply", status.getId()));
     }
 
     /** Returns the exit status that says whether a finished repair has open items. */
-    private static int checkWorklist(ConnectionOptions options, AdminClient admin, RepairStatus status)
+    static int checkWorklist(ConnectionOptions options, AdminClient admin, RepairStatus status)
             throws InterruptedException {
         long openCount = status.isDone()
                 ? admin.getWorklistSummary(status.getId()).path("open").asLong()
@@ -241,7 +266,7 @@ public final class RepairCommand {
         return ConnectionOptions.EXIT_FOLLOW_UP;
     }
 
-    private static RepairStatus awaitWithProgress(
+    static RepairStatus awaitWithProgress(
             ConnectionOptions options, AdminClient admin, String id, Predicate<RepairStatus> condition)
             throws InterruptedException {
         ProgressPrinter progress = new ProgressPrinter(options.getErr());
@@ -251,7 +276,7 @@ public final class RepairCommand {
         });
     }
 
-    private static int failWithReason(ConnectionOptions options, RepairStatus status) {
+    static int failWithReason(ConnectionOptions options, RepairStatus status) {
         String reason = status.getReason();
         return options.fail(
                 "repair " + status.getId() + " is " + status.getState() + (reason == null ? "" : ": " + reason));

@@ -3,9 +3,11 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -32,6 +34,7 @@ final class ReportPrinter {
         if (refresh) {
             admin.refreshSummary(id);
         }
+        RepairStatus status = admin.getRepair(id);
         String asOf = readAsOf();
         JsonNode changes = admin.awaitSummarySection(id, "changes");
         printGaps(
@@ -51,7 +54,7 @@ final class ReportPrinter {
                 "Keys that break a rule of their service", "violations", MAX_VIOLATION_ROWS, "service", "key", "rule");
         JsonNode requests = admin.awaitSummarySection(id, "requests");
         printTable(
-                "Tainted requests by handler",
+                (status.isReplay() ? "Removed" : "Tainted") + " requests by handler",
                 requests.path("handlers"),
                 "service",
                 "handler",
@@ -59,6 +62,10 @@ final class ReportPrinter {
                 "marked_requests",
                 "writes");
         printGaps("the handlers and writes of some requests are missing", requests);
+        printHonestRequests(status, admin.awaitSummarySection(id, "honest_requests"));
+        for (JsonNode field : committed ? List.<JsonNode>of() : changes.path("pin_candidates")) {
+            printPinAdvice(field);
+        }
         printExposed(committed || refresh);
         options.getOut().flush();
         if (!committed && !readAsOf().equals(asOf)) {
@@ -67,6 +74,108 @@ final class ReportPrinter {
                             + options.formatCommand("repair preview", id));
         }
         return requests.path("total").asLong();
+    }
+
+    private void printHonestRequests(RepairStatus status, JsonNode honest) throws InterruptedException {
+        if (status.isReplay()) {
+            printTable(
+                    "Replayed requests by handler",
+                    honest.path("handlers"),
+                    "service",
+                    "handler",
+                    "kept",
+                    "changed_responses");
+            printSample(
+                    "Responses that would have differed",
+                    "responses",
+                    MAX_SAMPLE_ROWS,
+                    "request_id",
+                    "principal",
+                    "outcome_before",
+                    "output_before",
+                    "outcome_after",
+                    "output_after");
+            printTable(
+                    "Stopped requests by reason",
+                    honest.path("stop_reasons"),
+                    "service",
+                    "handler",
+                    "reason",
+                    "requests");
+        }
+        if (!honest.path("stop_reasons").isEmpty()) {
+            printSample(
+                    "Stopped requests",
+                    "stopped",
+                    MAX_SAMPLE_ROWS,
+                    "request_id",
+                    "principal",
+                    "service",
+                    "handler",
+                    "reason",
+                    "pass");
+        }
+        if (!honest.path("pinned_writes").isEmpty()) {
+            printTable(
+                    "Writes of removed requests that pins keep",
+                    honest.path("pinned_writes"),
+                    "service",
+                    "field",
+                    "marked",
+                    "writes");
+            printSample(
+                    "Kept writes",
+                    "pinned-writes",
+                    MAX_SAMPLE_ROWS,
+                    "request_id",
+                    "marked",
+                    "service",
+                    "key",
+                    "field",
+                    "before",
+                    "after");
+        }
+        PrintWriter out = options.getOut();
+        long lostCount = honest.path("lost").asLong();
+        if (status.isReplay()) {
+            out.printf(
+                    "%nHonest requests: %,d kept, %,d of them corrected; %,d lost%n",
+                    honest.path("kept").asLong(), honest.path("corrected").asLong(), lostCount);
+            if (honest.path("failed").asLong() > 0) {
+                out.printf(
+                        "Warning: %,d of the kept requests had succeeded, and fail in the replay.%n",
+                        honest.path("failed").asLong());
+            }
+            return;
+        }
+        out.printf("%nHonest requests: %,d lost%n", lostCount);
+        if (lostCount > 0) {
+            JsonNode replayable = honest.path("replayable");
+            String command = status.isDone() ? options.formatCommand("repair resubmit", id) : "plan with --replay";
+            TerminalText.printLine(
+                    out,
+                    0,
+                    !replayable.isNumber()
+                            ? "A replay may keep some of them; their service did not respond."
+                            : replayable.asLong() == 0
+                                    ? "A replay could run none of them again: their handlers are not RESUBMITTABLE."
+                                    : "A replay could run up to %,d of them again: %s"
+                                            .formatted(replayable.asLong(), command));
+        }
+    }
+
+    /** The field's name is quoted and is no part of a command, because an attacker may have chosen it. */
+    private void printPinAdvice(JsonNode field) {
+        options.getOut().println();
+        TerminalText.printLine(
+                options.getOut(),
+                0,
+                "Worth pinning: field %s of %s hands out consecutive numbers, and taints %,d requests."
+                        .formatted(
+                                field.path("field"),
+                                field.path("service").asString(),
+                                field.path("tainted_requests").asLong()));
+        options.getOut().println("If the outside world has those numbers, plan again with --pin SERVICE/FIELD.");
     }
 
     /** The count reads all query records, so a new plan does not wait long for it. */

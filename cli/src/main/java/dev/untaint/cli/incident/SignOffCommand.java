@@ -39,7 +39,7 @@ final class SignOffCommand implements Callable<Integer> {
             names = "--reviewed",
             paramLabel = "N",
             description = "The total of the chosen effects that `repair worklist` showed."
-                    + " Required for those of a resubmission, whose number can grow.")
+                    + " Required if some were added after the repair.")
     @Nullable Long reviewedTotal;
 
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")
@@ -59,7 +59,7 @@ final class SignOffCommand implements Callable<Integer> {
                     && filter.selectCategories(current).stream()
                             .anyMatch(category -> category.path("can_grow").asBoolean())) {
                 return options.fail(
-                        ("nothing is signed off: a resubmission has added to these effects, which now total %1$d."
+                        ("nothing is signed off: these effects have grown since the repair, and now total %1$d."
                                         + " Review them with `%2$s`, and confirm with --reviewed %1$d")
                                 .formatted(filter.countEffects(current), options.formatCommand("repair worklist", id)));
             }

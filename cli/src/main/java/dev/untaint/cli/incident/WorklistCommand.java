@@ -60,6 +60,7 @@ final class WorklistCommand implements Callable<Integer> {
                                 "type",
                                 "status",
                                 "payload",
+                                "new_payload",
                                 "sign_off/actor",
                                 "sign_off/note"));
             }

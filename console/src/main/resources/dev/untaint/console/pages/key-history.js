@@ -1,7 +1,7 @@
 import { TIME_RANGE_FIELDS } from "../ui/forms.js";
 import { createCard, createEmptyState, createHeading } from "../ui/layout.js";
 import { createPagedList, createQueryView, createTimeRangeView } from "../ui/list.js";
-import { renderOperation, renderRestoredField } from "../ui/operations.js";
+import { renderRestoredField, renderStepOperations } from "../ui/operations.js";
 import { HANDLER_COLUMN, PRINCIPAL_COLUMN, REQUEST_COLUMN, TIME_COLUMN } from "../ui/table.js";
 
 /** @type {Field[]} */
@@ -25,8 +25,7 @@ const COLUMNS = [
   })),
   {
     title: "Operations",
-    render: (entry) =>
-      entry.type === "step" ? entry.ops.map(renderOperation) : entry.changes.map(renderRestoredField),
+    render: (entry) => (entry.type === "step" ? renderStepOperations(entry) : entry.changes.map(renderRestoredField)),
   },
 ];
 

@@ -1,6 +1,5 @@
 import { postJson } from "../lib/api.js";
 import { parseIdsFile, parseTimeRange } from "../lib/input.js";
-import { navigateTo } from "../lib/location.js";
 import { addToDraft, clearDraft, createSelector, draft, updateDraft } from "../lib/selector.js";
 import { createElement, replaceContent } from "../ui/dom.js";
 import { createButton, createFields, createForm, getFormValues, TIME_RANGE_FIELDS } from "../ui/forms.js";
@@ -13,6 +12,7 @@ import {
   renderError,
 } from "../ui/layout.js";
 import { formatCount, formatQuantity, renderText } from "../ui/text.js";
+import { createPlanForm } from "./repair/plan.js";
 
 const MAX_LISTED_UNKNOWN_IDS = 100;
 
@@ -68,17 +68,6 @@ function createIdsFileInput(label, namePrefix) {
   return createElement("label", { class: "field" }, createElement("span", {}, label), input, status);
 }
 
-/** @param {Api.Selector} selector */
-function createPlanForm(selector) {
-  // A retry after a lost response then returns the same repair. randomUUID would need HTTPS.
-  const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const createPlan = async () => {
-    const { id } = await postJson("/repairs", { selector, idempotency_key: idempotencyKey });
-    navigateTo(`/repairs/${id}`);
-  };
-  return createForm({ content: null, submitLabel: "Plan the repair", onSubmit: createPlan });
-}
-
 /** @param {Api.Selector} selector @param {Api.Selection} selection @param {boolean} isOperator */
 function renderSelection(selector, selection, isOperator) {
   const unknownIds = [...selection.unknown_request_ids, ...selection.unknown_trace_ids];
@@ -95,7 +84,13 @@ function renderSelection(selector, selection, isOperator) {
     selection.warnings.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
     unknownIds.length > 0 &&
       createNotice("warning", `${formatQuantity(unknownIds.length, "unknown id")}: `, renderText(listedIds)),
-    selection.matched_requests === 0
+    selection.matched_requests === 0 &&
+      selection.undone_requests > 0 &&
+      createNotice(
+        "warning",
+        "No command is left to mark. A repair would only keep the undone ones removed in a resubmit or a revert.",
+      ),
+    selection.matched_requests + selection.undone_requests === 0
       ? createNotice("warning", "No command is left to mark. Check the spelling and the time range.")
       : isOperator
         ? createPlanForm(selector)
@@ -123,7 +118,7 @@ export function renderSelectPage({ isOperator, signal }) {
     ),
     createCard(
       "Exclude legitimate work",
-      "An excluded request is still undone if it read a tainted value.",
+      "An excluded request is still replayed or undone if it read a tainted value.",
       createRow(EXCLUSION_FIELDS.slice(0, 1)),
       createRow(EXCLUSION_FIELDS.slice(1)),
       createIdsFileInput("File of excluded ids", "excluded_"),

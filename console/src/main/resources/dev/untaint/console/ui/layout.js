@@ -14,6 +14,8 @@ const STATUSES_BY_SEVERITY = [
     ["tainted", "unknown", "write", "open", "changed_effect", "compensated_effect", "new_effect", "conflicting_write"],
   ],
   ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect", "down"]],
+  ["danger", ["reconciliation_failed"]],
+  ["warning", ["changed", "held"]],
   ["warning", ["failover", "not_ready", "draining", "stopping"]],
 ];
 

@@ -3,6 +3,8 @@ package dev.untaint.core.cluster;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.Routed;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Lets the state machines of a log node address shards by their ids, whichever processes host them. While a shard's
@@ -19,6 +21,7 @@ public final class ShardAddresses {
     }
 
     private final Int2IntOpenHashMap ownerNodeIds = new Int2IntOpenHashMap();
+    private final Map<Integer, String> failureDomainsByNode = new HashMap<>();
     private int senderShardId = NO_SHARD;
     private int senderNodeId;
 
@@ -48,5 +51,15 @@ public final class ShardAddresses {
 
     public void setOwner(int shardId, int nodeId) {
         ownerNodeIds.put(shardId, nodeId);
+    }
+
+    public void setFailureDomain(int nodeId, String failureDomain) {
+        failureDomainsByNode.put(nodeId, failureDomain);
+    }
+
+    /** An unknown process counts as a failure domain of its own. */
+    public String getOwnerFailureDomain(int shardId) {
+        int nodeId = getOwnerNodeId(shardId);
+        return failureDomainsByNode.getOrDefault(nodeId, "node " + nodeId);
     }
 }

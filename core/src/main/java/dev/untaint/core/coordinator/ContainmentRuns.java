@@ -3,6 +3,7 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -44,6 +45,9 @@ final class ContainmentRuns {
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         /** It stays until a later run has completed a round. */
         String problem = "";
+
+        /** The tracer has found that the closure reaches into a corrected history. */
+        boolean needsEngine;
 
         @Nullable TraceCounts findCounts() {
             return run == null ? null : run.getCompleteCounts();
@@ -140,7 +144,7 @@ final class ContainmentRuns {
             if (trace.run != null) {
                 advanceRun(trace, trace.run);
             } else if (mayStart && term.node.getMonotonicMillis() >= trace.retryMillis) {
-                trace.run = startRun(set);
+                trace.run = startRun(set, trace.needsEngine);
                 trace.startMillis = term.getClusterMillis();
             }
         }
@@ -158,7 +162,10 @@ final class ContainmentRuns {
 
     private void advanceRun(Trace trace, RunControl run) {
         long nowMillis = term.node.getMonotonicMillis();
-        if (!run.getRefusal().isEmpty()) {
+        if (run.getRefusal().equals(EngineSetup.NEEDED_TEXT)) {
+            trace.run = null;
+            trace.needsEngine = true;
+        } else if (!run.getRefusal().isEmpty()) {
             trace.run = null;
             trace.problem = run.getRefusal();
             trace.retryMillis = nowMillis + trace.backoffMillis;
@@ -178,7 +185,7 @@ final class ContainmentRuns {
         }
     }
 
-    private RunControl startRun(List<Containment> containments) {
+    private RunControl startRun(List<Containment> containments, boolean needsEngine) {
         long[] excludedIds = state.getRepairs().stream()
                 .filter(repair -> repair.findCommit() != null)
                 .map(repair -> repair.selector().excludedIds())
@@ -187,9 +194,18 @@ final class ContainmentRuns {
                 .sorted()
                 .toArray();
         var scope = new ContainmentScope(containments, excludedIds, term.node.retentionMillis());
+        EarlierRepairs earlier = state.getEarlierRepairs();
         var setup = new ControlMessage.RunSetup(
-                NO_REPAIR_ID, state.getEpoch() + 1, scope.createSelector(), 0, groups.getLeaders(), scope);
-        var run = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());
+                NO_REPAIR_ID,
+                state.getEpoch() + 1,
+                scope.createSelector(),
+                0,
+                groups.getLeaders(),
+                scope,
+                earlier.listPins(null),
+                needsEngine ? earlier.createEngineSetup(null) : null);
+        var run = new RunControl(
+                term.createStamp(), setup, groups, false, term.node.getMonotonicMillis(), term::getClusterMillis);
         run.setRefreshMillis(REFRESH_MILLIS);
         return run;
     }

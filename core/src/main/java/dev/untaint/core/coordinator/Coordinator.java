@@ -136,7 +136,7 @@ public final class Coordinator implements ReplicatedStateMachine {
     /** Returns whether {@code message} is for the metadata group, and not for the node's log group. */
     public static boolean isReceiver(Message message) {
         return message instanceof ControlMessage.GroupReport
-                || message instanceof PlacementMessage.Heartbeat
+                || message instanceof PlacementMessage
                 || (message instanceof ControlMessage.LineageEnvelope envelope
                         && envelope.receiverLogId() == LogIds.METADATA);
     }
@@ -146,6 +146,8 @@ public final class Coordinator implements ReplicatedStateMachine {
             leader.onReport(senderNodeId, report);
         } else if (message instanceof PlacementMessage.Heartbeat heartbeat) {
             onHeartbeat(senderNodeId, heartbeat);
+        } else if (leader != null && message instanceof PlacementMessage.StreamsVacant(List<Integer> shardIds)) {
+            leader.getPlacementControl().onStreamsVacant(shardIds);
         } else if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
             guard.onMessage(senderNodeId, envelope);
             if (leader != null && envelope.body() instanceof LineageMessage.StateRequest request) {
@@ -195,7 +197,7 @@ public final class Coordinator implements ReplicatedStateMachine {
         return leader != null;
     }
 
-    /** Returns whether this replica leads, and no run, repair, resubmission or layout transfer is in progress. */
+    /** Returns whether this replica leads, and no run, repair or layout transfer is in progress. */
     public boolean isLeaderIdle() {
         return leader != null && leader.isIdle();
     }

@@ -24,9 +24,6 @@ final class CoordinatorLeader {
     /** However short the retention, a closure outlives every call that was in flight at its activation. */
     private static final long MIN_CLOSURE_LIFETIME_MILLIS = 3_600_000;
 
-    /** Unlike a tracer, a resubmission keeps the members of all retained closures on the heap. */
-    private static final int RESUBMISSION_BYTES_PER_MEMBER = 64;
-
     private final LogNodeContext node;
     private final MetadataState state;
     private final CoordinatorTerm term;
@@ -40,6 +37,7 @@ final class CoordinatorLeader {
     private final ReconcileLoop loop;
 
     private @Nullable ThroughputController throughput;
+    private List<Object> failoverVersion = List.of();
     private List<Object> sentVersion = List.of();
     private long directiveMillis;
 
@@ -63,28 +61,7 @@ final class CoordinatorLeader {
     }
 
     void propose(MetadataCommand command, Consumer<CommandResult> callback) {
-        if (command instanceof MetadataCommand.Resubmit && countRetainedMembers() > getMaxResubmissionMembers()) {
-            callback.accept(new CommandResult.Conflict("the retained repairs have " + countRetainedMembers()
-                    + " requests, and the log nodes' heap allows a resubmission with " + getMaxResubmissionMembers()
-                    + "; give them more heap"));
-        } else {
-            term.propose(command, callback);
-        }
-    }
-
-    private long getMaxResubmissionMembers() {
-        return node.tracerBudget().getMaxBytes() / RESUBMISSION_BYTES_PER_MEMBER;
-    }
-
-    private long countRetainedMembers() {
-        long retainedFromMillis =
-                node.getClusterMillisOrUnknown() - Math.max(node.retentionMillis(), MIN_CLOSURE_LIFETIME_MILLIS);
-        return state.getRepairs().stream()
-                .filter(repair ->
-                        !(repair.state() instanceof Repair.Done done) || done.doneMillis() >= retainedFromMillis)
-                .flatMap(repair -> Stream.ofNullable(repair.findCommit()))
-                .mapToLong(commit -> commit.counts().taintedRequests())
-                .sum();
+        term.propose(command, callback);
     }
 
     void onApplied(CommandResult result) {
@@ -152,7 +129,10 @@ final class CoordinatorLeader {
             return WorkShare.IDLE;
         }
         long now = node.getMonotonicMillis();
-        if (throughput == null) {
+        // What clients have lost to a failover is no reason to slow the repair.
+        List<Object> version = List.of(groups.getLeaders(), state.getPlacement().getFailoverCount());
+        if (throughput == null || !version.equals(failoverVersion)) {
+            failoverVersion = version;
             throughput = new ThroughputController(now);
         }
         throughput.updateShare(
@@ -187,7 +167,7 @@ final class CoordinatorLeader {
         long expireBeforeMillis = state.getRepairs().stream()
                         .filter(Repair::isOpen)
                         .mapToLong(Repair::createdMillis)
-                        .reduce(policy.getPinnedMillis(timeMillis), Math::min)
+                        .reduce(containmentRuns.getPinnedMillis(timeMillis), Math::min)
                 - node.retentionMillis();
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
         List<Long> tracedRepairIds = scheduler.listTracedIds();

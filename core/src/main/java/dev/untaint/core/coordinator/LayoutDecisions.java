@@ -54,7 +54,7 @@ final class LayoutDecisions {
         return topology;
     }
 
-    /** No handover starts while {@code applyingRepair}, which includes its resubmission. */
+    /** No handover starts while {@code applyingRepair}. */
     CommandResult apply(MetadataCommand.LayoutCommand command, boolean applyingRepair) {
         Transfer transfer = state.transfer();
         return switch (command) {

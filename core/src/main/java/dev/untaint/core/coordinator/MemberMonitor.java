@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The newest heartbeat of each member, and the health that follows from it. It lasts for one term of the coordinator.
  */
 final class MemberMonitor {
+    private static final long LATE_MILLIS = 1_150;
     private static final long SUSPECT_MILLIS = 2_500;
     private static final long DOWN_MILLIS = 4_000;
     private static final long LOST_MILLIS = 15_000;
@@ -40,6 +41,9 @@ final class MemberMonitor {
 
     private final LongSupplier monotonicMillis;
     private final Map<Integer, Entry> entries = new HashMap<>();
+    /** The members that were late when a log group reported a failure, until their next heartbeat. */
+    private final Map<Integer, Health> lateHealthByNode = new HashMap<>();
+
     private final long startMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
 
@@ -50,6 +54,7 @@ final class MemberMonitor {
 
     void addReport(MemberReport report) {
         long now = monotonicMillis.getAsLong();
+        lateHealthByNode.remove(report.member().nodeId());
         Entry previous = entries.get(report.member().nodeId());
         long liveSinceMillis = previous != null
                         && previous.report.processId() == report.processId()
@@ -64,10 +69,31 @@ final class MemberMonitor {
                 .mapToLong(member -> getUnresponsiveMillis(member.nodeId()))
                 .filter(millis -> millis >= SUSPECT_MILLIS && millis < MASS_FAILURE_TIMEOUT_MILLIS)
                 .count();
-        if (unresponsiveCount >= MIN_MASS_FAILURE_COUNT
-                && 100 * unresponsiveCount > (long) MIN_MASS_FAILURE_PERCENT * members.size()) {
+        if (isMassFailure(unresponsiveCount, members.size())) {
             massFailureUntilMillis = monotonicMillis.getAsLong() + LOST_MILLIS;
         }
+    }
+
+    /** Takes those of {@code nodeIds} whose heartbeat is late too as down. Returns whether there may be any. */
+    boolean confirmFailures(List<Integer> nodeIds) {
+        List<Integer> lateIds = entries.keySet().stream()
+                .filter(nodeId -> getUnresponsiveMillis(nodeId) >= LATE_MILLIS
+                        && getUnresponsiveMillis(nodeId) < MASS_FAILURE_TIMEOUT_MILLIS)
+                .toList();
+        if (isMassFailure(lateIds.size(), entries.size()) || monotonicMillis.getAsLong() < massFailureUntilMillis) {
+            return false;
+        }
+        for (int nodeId : lateIds) {
+            lateHealthByNode.put(
+                    nodeId,
+                    nodeIds.contains(nodeId) ? Health.DOWN : lateHealthByNode.getOrDefault(nodeId, Health.SUSPECT));
+        }
+        return !lateIds.isEmpty();
+    }
+
+    private static boolean isMassFailure(long unresponsiveCount, long memberCount) {
+        return unresponsiveCount >= MIN_MASS_FAILURE_COUNT
+                && 100 * unresponsiveCount > MIN_MASS_FAILURE_PERCENT * memberCount;
     }
 
     /** Returns null unless the member has reported recently. */
@@ -89,7 +115,10 @@ final class MemberMonitor {
     Health getHealth(int nodeId) {
         MemberReport report = findReport(nodeId);
         long unresponsiveMillis = getUnresponsiveMillis(nodeId);
-        if (report != null && !report.stopping()) {
+        Health lateHealth = lateHealthByNode.get(nodeId);
+        if (lateHealth != null && unresponsiveMillis < DOWN_MILLIS) {
+            return lateHealth;
+        } else if (report != null && !report.stopping()) {
             return Health.LIVE;
         } else if (unresponsiveMillis
                 < (monotonicMillis.getAsLong() < massFailureUntilMillis ? MASS_FAILURE_TIMEOUT_MILLIS : DOWN_MILLIS)) {

@@ -12,7 +12,9 @@ import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.Move;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
@@ -24,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface MetadataCommand {
     Codec<MetadataCommand> CODEC = new VersionedCodec<>(MetadataCommand.class);
 
-    /** An empty {@code idempotencyKey} always creates a repair. */
+    /**
+     * An empty {@code idempotencyKey} always creates a repair.
+     *
+     * @param selector ignored if {@code kind} has a target
+     * @param targetRepairId ignored unless {@code kind} has a target
+     */
     @Tag(0)
     record Create(
             Selector selector,
@@ -32,16 +39,42 @@ public sealed interface MetadataCommand {
             boolean apply,
             String idempotencyKey,
             long requestDigest,
-            long timeMillis)
+            long timeMillis,
+            @Since(4) RepairKind kind,
+            @Since(4) long targetRepairId,
+            @Since(4) List<Pin> pins)
             implements MetadataCommand {
+        /** Creates a removal without pins. */
+        public Create(
+                Selector selector,
+                String criteria,
+                boolean apply,
+                String idempotencyKey,
+                long requestDigest,
+                long timeMillis) {
+            this(selector, criteria, apply, idempotencyKey, requestDigest, timeMillis, RepairKind.REMOVE, 0, List.of());
+        }
+
         /** Creates a repair whose selector was not resolved from other criteria. */
         public Create(Selector selector, boolean apply, String idempotencyKey, long requestDigest, long timeMillis) {
             this(selector, "", apply, idempotencyKey, requestDigest, timeMillis);
         }
     }
 
+    /** With {@code keepsPinnedWrites}, the repair may keep marked requests' writes to pinned fields. */
     @Tag(1)
-    record Apply(long repairId, long maxTaintedRequests) implements MetadataCommand {}
+    record Apply(
+            long repairId,
+            long maxTaintedRequests,
+            @Since(4) boolean keepsPinnedWrites) implements MetadataCommand {
+        public Apply(long repairId, long maxTaintedRequests) {
+            this(repairId, maxTaintedRequests, false);
+        }
+    }
+
+    /** Puts pins that services have declared in force, for all further repairs. */
+    @Tag(30)
+    record AcceptServicePins(List<Pin> pins) implements MetadataCommand {}
 
     @Tag(2)
     record Cancel(long repairId, String reason, @Since(4) boolean onlyIfUnapplied) implements MetadataCommand {

@@ -8,13 +8,17 @@ import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,7 @@ final class MetadataState {
     private static final int MAX_CANCELLED_REPAIRS = 1_000;
 
     private final NavigableMap<Long, Repair> repairs = new TreeMap<>();
+    private final Set<Pin> servicePins;
     private final LayoutDecisions layout;
     private final PolicyState policies;
     private final AdminRecords adminRecords;
@@ -39,6 +44,7 @@ final class MetadataState {
     MetadataState(Topology topology, MetadataSnapshot snapshot) {
         layout = new LayoutDecisions(topology, snapshot.layout());
         snapshot.repairs().forEach(this::putRepair);
+        servicePins = new LinkedHashSet<>(snapshot.servicePins());
         lastRepairId = snapshot.lastRepairId();
         lastOrder = snapshot.lastOrder();
         lineage = new LineageState(LogIds.METADATA, snapshot.lineage());
@@ -58,7 +64,8 @@ final class MetadataState {
                 adminRecords.createSnapshot(),
                 lineage.createSnapshot(),
                 placement.createSnapshot(),
-                replacements);
+                replacements,
+                List.copyOf(servicePins));
     }
 
     LineageState getLineage() {
@@ -87,6 +94,10 @@ final class MetadataState {
 
     Collection<Repair> getRepairs() {
         return repairs.values();
+    }
+
+    EarlierRepairs getEarlierRepairs() {
+        return new EarlierRepairs(repairs.values(), servicePins);
     }
 
     @Nullable Repair findRepair(long repairId) {
@@ -147,10 +158,15 @@ final class MetadataState {
             case MetadataCommand.AddToken(AdminToken token) -> adminRecords.addToken(token);
             case MetadataCommand.RevokeToken(String name) -> adminRecords.revokeToken(name);
             case MetadataCommand.AddSignOff(SignOff signOff) -> adminRecords.addSignOff(signOff);
+            case MetadataCommand.AcceptServicePins(List<Pin> pins) -> {
+                servicePins.addAll(pins);
+                yield new Accepted(0);
+            }
             case MetadataCommand.Create create -> createRepair(create);
-            case MetadataCommand.Apply(long id, long maxTaintedRequests) ->
+            case MetadataCommand.Apply(long id, long maxTaintedRequests, boolean keepsPinnedWrites) ->
                 updateRepair(id, repair -> switch (repair.state()) {
-                    case Repair.Unapplied _ -> repair.withState(new Repair.Queued(++lastOrder, maxTaintedRequests));
+                    case Repair.Unapplied _ ->
+                        repair.withState(new Repair.Queued(++lastOrder, maxTaintedRequests, keepsPinnedWrites));
                     case Repair.Cancelled _ -> null;
                     default -> repair;
                 });
@@ -241,16 +257,24 @@ final class MetadataState {
         if (repairs.values().stream().filter(Repair::isOpen).count() >= MAX_OPEN_REPAIRS) {
             return new Conflict("the limit of " + MAX_OPEN_REPAIRS + " open repairs is reached; cancel a plan first");
         }
+        CommandResult targetError = getEarlierRepairs().findTargetError(create);
+        if (targetError != null) {
+            return targetError;
+        }
+        boolean hasTarget = create.kind().hasTarget();
         Repair.State state = create.apply() ? new Repair.Queued(++lastOrder, Long.MAX_VALUE) : new Repair.Unapplied("");
         putRepair(new Repair(
                 ++lastRepairId,
-                create.selector(),
+                hasTarget ? Selector.NONE : create.selector(),
                 create.criteria(),
                 create.idempotencyKey(),
                 create.requestDigest(),
                 create.timeMillis(),
                 null,
-                state));
+                state,
+                create.kind(),
+                hasTarget ? create.targetRepairId() : 0,
+                create.pins()));
         return new Accepted(lastRepairId);
     }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -45,6 +46,7 @@ final class PlacementControl {
     private final PlacementState state;
     private final PlacementTable table;
     private final MemberMonitor monitor;
+    private final OverloadMonitor overloads = new OverloadMonitor();
     /** The nodes that have sent a heartbeat in this term, with the time of the last one. */
     private final Map<Integer, Long> subscribers = new TreeMap<>();
 
@@ -53,6 +55,7 @@ final class PlacementControl {
     private Stamp sentVersion;
     private int sentLayoutVersion;
     private long planMillis = Long.MIN_VALUE / 2;
+    private long balanceRoundMillis = Long.MIN_VALUE;
     private int pendingProposalCount;
     private boolean urgent;
     private boolean tableLost;
@@ -83,6 +86,15 @@ final class PlacementControl {
         monitor.addReport(report);
         urgent |= report.shards().stream()
                 .anyMatch(shard -> isNewOwner(senderNodeId, shard, table.getAssignment(shard.shardId())));
+    }
+
+    /** A log group detects a failure sooner than the heartbeats do. */
+    void onStreamsVacant(List<Integer> shardIds) {
+        urgent |= monitor.confirmFailures(shardIds.stream()
+                .map(table::getAssignment)
+                .flatMapToInt(Assignment::streamNodeIds)
+                .boxed()
+                .toList());
     }
 
     /** Returns the recent reports by node id. */
@@ -142,8 +154,14 @@ final class PlacementControl {
                 callsByDomain.merge(target.failureDomain(), monitor.getCallsPerSecond(assignment), Long::sum);
             }
         }
-        boolean mayBalance = term.state.findCurrent() == null
+        // Balancing compares each shard with each process of its service, which is too slow for the urgent rounds.
+        boolean mayBalance = nowMillis >= balanceRoundMillis
+                && term.state.findCurrent() == null
                 && term.state.getLayout().getState().transfer() == null;
+        if (mayBalance) {
+            balanceRoundMillis = nowMillis + PLAN_INTERVAL_MILLIS;
+        }
+        Set<String> overloadedDomains = overloads.updateLoads(callsByDomain, nowMillis);
         List<Assignment> changes = new ArrayList<>();
         List<Move> moves = new ArrayList<>();
         table.streamMembers()
@@ -159,7 +177,7 @@ final class PlacementControl {
                     if (moves.size() > moveCount
                             || (mayBalance
                                     && nowMillis >= nextBalanceMillisByService.getOrDefault(service, Long.MIN_VALUE)
-                                    && planner.startBalancingMove(this::isStable, callsByDomain))) {
+                                    && planner.startBalancingMove(this::isStable, callsByDomain, overloadedDomains))) {
                         nextBalanceMillisByService.put(service, nowMillis + BALANCE_PAUSE_MILLIS);
                     }
                     planner.getAssignments().stream()
@@ -213,11 +231,15 @@ final class PlacementControl {
     private boolean isStable(int nodeId) {
         long sinceMillis = term.getClusterMillis() - RECENT_FAILOVER_MILLIS;
         int failoverCount = 0;
+        long stableMillis = monitor.getLiveMillis(nodeId);
         for (Move move : state.getMoves()) {
-            failoverCount += move.fromNodeId() == nodeId && move.failover() && move.timeMillis() > sinceMillis ? 1 : 0;
+            if (move.fromNodeId() == nodeId && move.failover() && move.timeMillis() > sinceMillis) {
+                failoverCount++;
+                // A member that only its callers could not reach has sent heartbeats throughout.
+                stableMillis = Math.min(stableMillis, term.getClusterMillis() - move.timeMillis());
+            }
         }
-        return monitor.getLiveMillis(nodeId)
-                >= STABLE_MILLIS << Math.clamp(failoverCount - 1L, 0, MAX_STABLE_DOUBLINGS);
+        return stableMillis >= STABLE_MILLIS << Math.clamp(failoverCount - 1L, 0, MAX_STABLE_DOUBLINGS);
     }
 
     private void propose(MetadataCommand command) {

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
@@ -19,6 +21,9 @@ final class PlacementPlanner {
     private static final double MIN_CALLS_PER_SECOND = 50;
     /** A move must bring the load of the busier of two members or failure domains below this fraction. */
     private static final double REQUIRED_LOAD_RATIO = 0.8;
+
+    /** No move for balance brings a failure domain above this multiple, unless it relieves a busier one. */
+    private static final double FULL_DOMAIN_RATIO = 1.25;
 
     private static final long START_TIMEOUT_MILLIS = 30_000;
 
@@ -78,7 +83,11 @@ final class PlacementPlanner {
                 .min(Comparator.<Integer, Boolean>comparing(nodeId -> sharesDomain(ownerId, nodeId))
                         .thenComparing(nodeId -> !hasCopy(nodeId, assignment))
                         .thenComparingLong(this::countCopies)
-                        .thenComparing(nodeId -> nodeId < ownerId))
+                        .thenComparingInt(nodeId -> Assignment.rankStandby(
+                                Objects.requireNonNull(members.get(ownerId)).service(),
+                                members.size(),
+                                ownerId,
+                                nodeId)))
                 .filter(_ -> tryStartCopy.test(assignment.shardId()))
                 .map(assignment::withStandby)
                 .orElse(isActive(standbyId) ? assignment : assignment.withStandby(Member.NONE));
@@ -89,8 +98,9 @@ final class PlacementPlanner {
      *
      * @param isStable whether a node id has run for long enough to get a shard
      * @param callsByDomain the calls per second of all services in each failure domain; a move updates it
+     * @param overloadedDomains these also give shards to processes that have one already
      */
-    boolean startBalancingMove(IntPredicate isStable, Map<String, Long> callsByDomain) {
+    boolean startBalancingMove(IntPredicate isStable, Map<String, Long> callsByDomain, Set<String> overloadedDomains) {
         if (assignments.stream().anyMatch(assignment -> assignment.isMoving() && isEligible(assignment.ownerId()))) {
             return false;
         }
@@ -105,6 +115,10 @@ final class PlacementPlanner {
         assignments.forEach(
                 assignment -> weights.merge(assignment.targetId(), getWeight.applyAsDouble(assignment), Double::sum));
         List<Integer> targetIds = streamEligibleIds().filter(isStable::test).toList();
+        double meanDomainCalls = callsByDomain.values().stream()
+                .mapToLong(Long::longValue)
+                .average()
+                .orElse(Double.POSITIVE_INFINITY);
         List<Candidate> candidates = new ArrayList<>();
         for (Assignment assignment : assignments) {
             if (!isEligible(assignment.ownerId())) {
@@ -112,12 +126,22 @@ final class PlacementPlanner {
             }
             double weight = getWeight.applyAsDouble(assignment);
             double sourceWeight = weights.getOrDefault(assignment.ownerId(), 0.0);
+            long calls = monitor.getCallsPerSecond(assignment);
+            long sourceDomainCalls = callsByDomain.getOrDefault(getDomain(assignment.ownerId()), 0L);
             for (int targetId : targetIds) {
                 double targetWeight = weights.getOrDefault(targetId, 0.0);
                 double maxWeight = Math.max(sourceWeight - weight, targetWeight + weight);
-                if (maxWeight < REQUIRED_LOAD_RATIO * sourceWeight
-                        || (targetWeight == 0
-                                && (sourceWeight > weight || relievesDomain(assignment, targetId, callsByDomain)))) {
+                long targetDomainCalls = callsByDomain.getOrDefault(getDomain(targetId), 0L) + calls;
+                boolean movesLoad = calls >= MIN_CALLS_PER_SECOND && !sharesDomain(assignment.ownerId(), targetId);
+                boolean fillsDomain = movesLoad && targetDomainCalls > FULL_DOMAIN_RATIO * meanDomainCalls;
+                boolean relievesDomain = movesLoad && targetDomainCalls < REQUIRED_LOAD_RATIO * sourceDomainCalls;
+                boolean relievesMember =
+                        maxWeight < REQUIRED_LOAD_RATIO * sourceWeight || (targetWeight == 0 && sourceWeight > weight);
+                boolean relievesOverload = movesLoad
+                        && overloadedDomains.contains(getDomain(assignment.ownerId()))
+                        && sourceDomainCalls > OverloadMonitor.OVERLOAD_RATIO * meanDomainCalls;
+                if ((relievesDomain && (relievesMember || targetWeight == 0))
+                        || (!fillsDomain && (relievesMember || relievesOverload))) {
                     candidates.add(new Candidate(
                             assignment.withTarget(targetId),
                             targetId == assignment.shardId(),
@@ -138,13 +162,6 @@ final class PlacementPlanner {
         callsByDomain.merge(getDomain(next.ownerId()), -monitor.getCallsPerSecond(next), Long::sum);
         callsByDomain.merge(getDomain(next.targetId()), monitor.getCallsPerSecond(next), Long::sum);
         return true;
-    }
-
-    private boolean relievesDomain(Assignment assignment, int targetId, Map<String, Long> callsByDomain) {
-        long calls = monitor.getCallsPerSecond(assignment);
-        return calls >= MIN_CALLS_PER_SECOND
-                && callsByDomain.getOrDefault(getDomain(targetId), 0L) + calls
-                        < REQUIRED_LOAD_RATIO * callsByDomain.getOrDefault(getDomain(assignment.ownerId()), 0L);
     }
 
     private Stream<Integer> streamEligibleIds() {

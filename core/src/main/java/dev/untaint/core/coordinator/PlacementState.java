@@ -40,6 +40,10 @@ public final class PlacementState {
         return table;
     }
 
+    long getFailoverCount() {
+        return failoverCount;
+    }
+
     /** Returns the last moves, oldest first. */
     Collection<Move> getMoves() {
         return moves;

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the {@link Policy} for one term of the coordinator: reports on the containments, and ends
- * a resubmission. Owner thread only. It has at most one command of its own in the log, and nothing in it is durable.
+ * Drives the {@link Policy} for one term of the coordinator: reports on the containments.
+ * Owner thread only. It has at most one command of its own in the log, and nothing in it is durable.
  */
 public final class PolicyControl {
     private static final String LAYOUT_CHANGE_NAME = "a layout change";
@@ -37,21 +37,11 @@ public final class PolicyControl {
         groups = term.groups;
     }
 
-    /** Returns the time, at most {@code nowMillis}, from which the runs and the resubmission count the retention. */
-    long getPinnedMillis(long nowMillis) {
-        Resubmission running = state.getPolicies().findRunning();
-        Repair repair = running == null ? null : state.findRepair(running.repairId());
-        return containmentRuns.getPinnedMillis(
-                repair == null ? nowMillis : Math.min(nowMillis, repair.createdMillis()));
-    }
-
+    /** Ends a resubmission that was running at the upgrade from schema version 3. Its counts are unknown. */
     void reconcile() {
         Resubmission running = state.getPolicies().findRunning();
         if (running != null) {
-            ResubmissionStatus status = createStatus(running);
-            if (status.waitingFor().isEmpty()) {
-                proposeCommand(new MetadataCommand.FinishResubmission(running.repairId(), status.progress()));
-            }
+            proposeCommand(new MetadataCommand.FinishResubmission(running.repairId(), ResubmissionProgress.UNKNOWN));
         }
     }
 
@@ -69,7 +59,9 @@ public final class PolicyControl {
             }
         }
         return new ControlMessage.PolicyDirective(
-                getPolicy(), List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())));
+                getPolicy(),
+                List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())),
+                new PinControl(state, groups).createCheck());
     }
 
     public ContainmentStatus getContainmentStatus() {
@@ -99,10 +91,9 @@ public final class PolicyControl {
                 oldestMillis < retainedFromMillis ? oldestMillis : null);
     }
 
-    /** Returns null if the repair has not been resubmitted. */
-    public @Nullable ResubmissionStatus findResubmissionStatus(long repairId) {
-        Resubmission resubmission = state.getPolicies().findResubmission(repairId);
-        return resubmission == null ? null : createStatus(resubmission);
+    /** Returns null unless data of schema version 3 has a resubmission of the repair. */
+    public @Nullable Resubmission findResubmission(long repairId) {
+        return state.getPolicies().findResubmission(repairId);
     }
 
     /** Returns whether the repair's principal is known to have sent a command after the end of the selector. */
@@ -120,20 +111,13 @@ public final class PolicyControl {
                         streamReports().mapToLong(PolicyReport::worklistEffects).sum());
     }
 
-    public boolean isContained(String principal) {
-        return getPolicy().findContainment(principal) != null;
+    /** Returns a warning for each pin of a service that repairs ignore. */
+    public List<String> listPinWarnings() {
+        return new PinControl(state, groups).listWarnings();
     }
 
-    private ResubmissionStatus createStatus(Resubmission resubmission) {
-        if (resubmission.result() != null) {
-            return new ResubmissionStatus(resubmission, resubmission.result(), List.of());
-        }
-        ResubmissionProgress total = streamReports()
-                .map(PolicyReport::resubmission)
-                .filter(progress -> progress.epoch() == resubmission.epoch())
-                .findFirst()
-                .orElse(ResubmissionProgress.createEmpty(resubmission.epoch()));
-        return new ResubmissionStatus(resubmission, total, describeWaits(PolicyReport::resubmissionWaits));
+    public boolean isContained(String principal) {
+        return getPolicy().findContainment(principal) != null;
     }
 
     /** Names the groups that have not saved the policy, and the shards that the others list. */

@@ -11,7 +11,11 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated containments and resubmissions. It is a part of {@link MetadataState}, with the same rules. */
+/**
+ * The replicated containments. It is a part of {@link MetadataState}, with the same rules. Only logs of schema version
+ * 3 start a resubmission. Their commands still count, because the policy's version and the containments' ids follow
+ * them.
+ */
 public final class PolicyState {
     /** Each containment holds its closure in the memory of every group's leader. */
     private static final int MAX_CONTAINMENTS = 16;

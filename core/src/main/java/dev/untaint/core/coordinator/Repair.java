@@ -1,9 +1,13 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param criteria describes the terms that were resolved to the selector's request ids; else empty
  * @param requestDigest identifies the request that used {@code idempotencyKey}
  * @param plan absent until a run has completed its first round
+ * @param targetRepairId the repair that this one resubmits or reverts, else 0
+ * @param pins those that this repair adds. They are permanent once it commits.
  */
 public record Repair(
         long id,
@@ -21,7 +27,33 @@ public record Repair(
         long requestDigest,
         long createdMillis,
         @Nullable Plan plan,
-        State state) {
+        State state,
+        @Since(4) RepairKind kind,
+        @Since(4) long targetRepairId,
+        @Since(4) List<Pin> pins) {
+    /** Creates a removal without pins. */
+    public Repair(
+            long id,
+            Selector selector,
+            String criteria,
+            String idempotencyKey,
+            long requestDigest,
+            long createdMillis,
+            @Nullable Plan plan,
+            State state) {
+        this(
+                id,
+                selector,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                plan,
+                state,
+                RepairKind.REMOVE,
+                0,
+                List.of());
+    }
 
     /** {@code durationMillis} counts from the creation of the repair to its first complete closure. */
     public record Plan(TraceCounts counts, long durationMillis) {}
@@ -42,10 +74,27 @@ public record Repair(
 
     /** Queued repairs run by ascending {@code order}. One with more than {@code maxTaintedRequests} does not commit. */
     @Tag(1)
-    public record Queued(long order, long maxTaintedRequests) implements State {}
+    public record Queued(
+            long order, long maxTaintedRequests, @Since(4) boolean keepsPinnedWrites) implements State {
+        public Queued(long order, long maxTaintedRequests) {
+            this(order, maxTaintedRequests, false);
+        }
+    }
 
+    /**
+     * Without {@code isRestorable}, an earlier release committed the repair, and kept too little of its effects
+     * to pair them.
+     */
     @Tag(2)
-    public record Committed(int epoch, Stamp attempt, TraceCounts counts) implements State {}
+    public record Committed(
+            int epoch,
+            Stamp attempt,
+            TraceCounts counts,
+            @Since(4) boolean isRestorable) implements State {
+        public Committed(int epoch, Stamp attempt, TraceCounts counts) {
+            this(epoch, attempt, counts, true);
+        }
+    }
 
     @Tag(3)
     public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis)
@@ -55,11 +104,33 @@ public record Repair(
     public record Cancelled(String reason) implements State {}
 
     Repair withState(State next) {
-        return new Repair(id, selector, criteria, idempotencyKey, requestDigest, createdMillis, plan, next);
+        return new Repair(
+                id,
+                selector,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                plan,
+                next,
+                kind,
+                targetRepairId,
+                pins);
     }
 
     Repair withPlan(Plan next) {
-        return new Repair(id, selector, criteria, idempotencyKey, requestDigest, createdMillis, next, state);
+        return new Repair(
+                id,
+                selector,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                next,
+                state,
+                kind,
+                targetRepairId,
+                pins);
     }
 
     public @Nullable Committed findCommit() {

@@ -4,7 +4,7 @@ import dev.untaint.core.record.ResubmissionProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The durable record of a repair's resubmission.
+ * A repair's resubmission in data of schema version 3, which ran undone requests again as new ones.
  *
  * @param result the sum of all shards' progress, once it is done
  */

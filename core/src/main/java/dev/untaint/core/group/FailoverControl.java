@@ -1,13 +1,18 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.lineage.Branch;
 import dev.untaint.core.lineage.Lineage;
+import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,6 +24,14 @@ import java.util.TreeMap;
  */
 final class FailoverControl {
     private static final long STANDBY_TIMEOUT_MILLIS = 1_200;
+    private static final long VACANCY_REPORT_INTERVAL_MILLIS = 50;
+
+    /** Before the lease ends, so that another process is assigned and has opened its store by then. */
+    private static final long MIN_VACANCY_REPORT_MILLIS = 3 * Leases.HEARTBEAT_MILLIS;
+
+    /** By then, the coordinator has missed the owner's heartbeats itself. */
+    private static final long MAX_VACANCY_REPORT_MILLIS = 4_000;
+
     private static final long OFFER_INTERVAL_MILLIS = 200;
     /** A longer time between two reconciliations is a pause of this leader. */
     private static final long PAUSE_MILLIS = 250;
@@ -27,14 +40,22 @@ final class FailoverControl {
 
     private static final long MASS_FAILURE_DELAY_MILLIS = 4_000;
 
+    /** A {@code firstContact} standby had never reached the group before, so no partition has just ended for it. */
     private record Standby(
-            int nodeId, long presentSinceMillis, long lastMessageMillis, boolean current, boolean claiming) {}
+            int nodeId,
+            long presentSinceMillis,
+            long lastMessageMillis,
+            boolean current,
+            boolean claiming,
+            boolean firstContact) {}
 
     private final GroupTerm term;
     private final Map<Integer, ShardSession> sessions;
     private final Map<Integer, Map<Integer, Standby>> standbysByShard = new TreeMap<>();
     private final Map<Integer, Long> nextOfferMillisByShard = new HashMap<>();
+    private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
     private long reconcileMillis;
+    private long vacancyReportMillis = Long.MIN_VALUE;
     private long massFailureUntilMillis = Long.MIN_VALUE;
 
     FailoverControl(GroupTerm term, Map<Integer, ShardSession> sessions) {
@@ -67,7 +88,8 @@ final class FailoverControl {
                         previous == null ? now : previous.presentSinceMillis,
                         now,
                         follow.current(),
-                        follow.claiming()));
+                        follow.claiming(),
+                        previous == null ? follow.receipt().getWriterEpoch() == 0 : previous.firstContact));
         term.node.send(
                 shardId,
                 new StreamMessage.Followed(
@@ -76,6 +98,23 @@ final class FailoverControl {
                         lineage,
                         session.getStream().getState().endPosition(),
                         term.node.getClusterMillisOrUnknown()));
+        if (follow.current() && follow.cutOffCallerCount() > 0) {
+            reportCutOffCallers(session, follow.cutOffCallerCount(), now);
+        }
+    }
+
+    /** In a large partition between the services, moves would only exchange the callers that are cut off. */
+    private void reportCutOffCallers(ShardSession session, int callerCount, long nowMillis) {
+        int shardId = session.getId();
+        cutOffMillisByShard.put(shardId, nowMillis);
+        cutOffMillisByShard.values().removeIf(millis -> nowMillis - millis > MASS_FAILURE_DELAY_MILLIS);
+        if (cutOffMillisByShard.size() < MIN_MASS_FAILURE_COUNT || 4 * cutOffMillisByShard.size() <= sessions.size()) {
+            term.node.sendToShard(
+                    term.node.shardAddresses().getOwnerNodeId(shardId),
+                    shardId,
+                    new StreamMessage.CallersCutOff(
+                            session.getStream().getState().writerEpoch(), callerCount));
+        }
     }
 
     /**
@@ -105,7 +144,7 @@ final class FailoverControl {
         if (gapMillis > PAUSE_MILLIS) {
             sessions.values().forEach(session -> session.getStream().excludePause(gapMillis));
         }
-        if (gapMillis == 0 || standbysByShard.isEmpty()) {
+        if (gapMillis == 0) {
             return;
         }
         detectMassFailure(now);
@@ -114,6 +153,37 @@ final class FailoverControl {
             return standbys.isEmpty();
         });
         standbysByShard.keySet().forEach(shardId -> offerStreamIfVacant(shardId, now));
+        if (now >= vacancyReportMillis && now >= massFailureUntilMillis) {
+            vacancyReportMillis = now + VACANCY_REPORT_INTERVAL_MILLIS;
+            reportVacantStreams(now);
+        }
+    }
+
+    private void reportVacantStreams(long nowMillis) {
+        long responsiveCount = sessions.values().stream()
+                .filter(session ->
+                        session.getStream().getUnresponsiveMillis(nowMillis) < 3 * Leases.HEARTBEAT_MILLIS / 2)
+                .count();
+        // In a large partition, the coordinator needs the whole lease to see that all heartbeats are late.
+        long minUnresponsiveMillis =
+                2 * responsiveCount > sessions.size() ? MIN_VACANCY_REPORT_MILLIS : Leases.EXPIRY_MILLIS;
+        List<Integer> shardIds = new ArrayList<>();
+        for (ShardSession session : sessions.values()) {
+            long unresponsiveMillis = session.getStream().getUnresponsiveMillis(nowMillis);
+            if (unresponsiveMillis >= minUnresponsiveMillis
+                    && unresponsiveMillis < MAX_VACANCY_REPORT_MILLIS
+                    && !session.getStream().getState().released()
+                    && !hasCurrentStandby(session.getId())) {
+                shardIds.add(session.getId());
+            }
+        }
+        if (!shardIds.isEmpty()) {
+            term.node.sendToReplicas(NodeIds.METADATA_GROUP, new PlacementMessage.StreamsVacant(shardIds));
+        }
+    }
+
+    private boolean hasCurrentStandby(int shardId) {
+        return standbysByShard.getOrDefault(shardId, Map.of()).values().stream().anyMatch(Standby::current);
     }
 
     /** Returns whether a standby may soon get a stream, which a change of leader would delay by another lease. */
@@ -135,16 +205,21 @@ final class FailoverControl {
 
     private void detectMassFailure(long nowMillis) {
         int openCount = 0;
-        int unresponsiveCount = 0;
+        List<String> unresponsiveDomains = new ArrayList<>();
         for (ShardSession session : sessions.values()) {
             long unresponsiveMillis = session.getStream().getUnresponsiveMillis(nowMillis);
             if (unresponsiveMillis < MASS_FAILURE_DELAY_MILLIS
                     && !session.getStream().getState().released()) {
                 openCount++;
-                unresponsiveCount += unresponsiveMillis > Leases.EXPIRY_MILLIS / 2 ? 1 : 0;
+                if (unresponsiveMillis > Leases.EXPIRY_MILLIS / 2) {
+                    unresponsiveDomains.add(term.node.shardAddresses().getOwnerFailureDomain(session.getId()));
+                }
             }
         }
-        if (unresponsiveCount >= MIN_MASS_FAILURE_COUNT && 2 * unresponsiveCount > openCount) {
+        // One lost machine may have had most of this group's owners.
+        if (unresponsiveDomains.size() >= MIN_MASS_FAILURE_COUNT
+                && 2 * unresponsiveDomains.size() > openCount
+                && Set.copyOf(unresponsiveDomains).size() > 1) {
             massFailureUntilMillis = nowMillis + MASS_FAILURE_DELAY_MILLIS;
         }
     }
@@ -165,8 +240,12 @@ final class FailoverControl {
             return;
         }
         standbysByShard.getOrDefault(shardId, Map.of()).values().stream()
-                .filter(standby ->
-                        standby.current && ((released && standby.claiming) || hasWitnessedLease(standby, nowMillis)))
+                .filter(standby -> standby.current
+                        ? (released && standby.claiming) || hasWitnessedLease(standby, nowMillis)
+                        // The coordinator has chosen it, and it loads its keys on demand.
+                        : standby.claiming
+                                && (standby.firstContact || hasWitnessedLease(standby, nowMillis))
+                                && !hasCurrentStandby(shardId))
                 .max(Comparator.comparing(Standby::claiming).thenComparingLong(Standby::lastMessageMillis))
                 .ifPresent(standby -> {
                     nextOfferMillisByShard.put(shardId, nowMillis + OFFER_INTERVAL_MILLIS);

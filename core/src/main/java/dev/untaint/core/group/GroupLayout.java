@@ -20,10 +20,13 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +74,7 @@ final class GroupLayout {
                     stream.streamId(), topology.getShard(stream.shardId()).service());
         }
         registerIncomingStream();
+        discardUnusedStreams();
     }
 
     GroupLayoutSnapshot createSnapshot() {
@@ -139,6 +143,28 @@ final class GroupLayout {
                 startCopy(0, CopyCursor.START);
             }
         }
+        discardUnusedStreams();
+    }
+
+    /** Discards the streams that have moved away, once their transfer has ended, and the abandoned copies. */
+    private void discardUnusedStreams() {
+        Set<Integer> streamIds = new HashSet<>();
+        IntStream.range(0, copyCount).forEach(index -> streamIds.add(NodeIds.MAX_SHARDS + index));
+        for (LayoutChange change : topology.getChanges()) {
+            if (change instanceof LayoutChange.MoveStream move) {
+                streamIds.add(move.shardId());
+            }
+        }
+        int sourceShardId = followed.transfer() == null
+                ? -1
+                : getSourceShardId(getTransfer().change());
+        topology.getShards().stream()
+                .filter(shard -> holdsStream(shard.id()) || shard.id() == sourceShardId)
+                .forEach(shard -> streamIds.remove(getStreamId(shard.id())));
+        if (incoming != null) {
+            streamIds.remove(incoming.streamId());
+        }
+        history.setDiscardedStreams(streamIds);
     }
 
     /** The source of a split learns of it from the coordinator only if its log has lost the seal. */

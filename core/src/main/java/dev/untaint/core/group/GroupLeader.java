@@ -15,6 +15,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -109,10 +110,7 @@ final class GroupLeader {
 
     /** Without a recent directive the leader cannot know whether a repair waits for it, so it is not idle. */
     boolean isIdle() {
-        return isCoordinatorLive()
-                && participant.isIdle()
-                && !failover.isFailoverPending()
-                && term.state.getPolicy().resubmission() == null;
+        return isCoordinatorLive() && participant.isIdle() && !failover.isFailoverPending();
     }
 
     private boolean isCoordinatorLive() {
@@ -149,6 +147,13 @@ final class GroupLeader {
             case StreamMessage.CheckReceipt _ -> {}
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
+            case StreamMessage.RunMessage forRun -> {
+                TraceRun run = participant.findRun(forRun.runId());
+                if (run != null) {
+                    run.onShardMessage(shardId, forRun);
+                }
+            }
+            case StreamMessage.OutputLookup lookup -> session.outputLookups.onLookup(lookup);
             case StreamMessage.KeysDrained drained -> copySource.onKeysDrained(shardId, drained);
             case StreamMessage.PolicyRequest request -> policy.onRequest(shardId, request);
             case StreamMessage.ShardStatus status -> {
@@ -256,7 +261,6 @@ final class GroupLeader {
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
             case ControlMessage.LineageEnvelope envelope -> onLineageMessage(envelope.senderLogId(), envelope.body());
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
-            case ControlMessage.ResubmissionMessage resubmission -> policy.onMessage(senderNodeId, resubmission);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
     }
@@ -311,6 +315,15 @@ final class GroupLeader {
             if (run.settledRound() > 0) {
                 decisiveState.add(List.of(run.id(), run.settledRound(), run.batchCounts()));
             }
+            ControlMessage.EngineReport engine = run.engine();
+            if (engine != null && engine.idleRound() > 0) {
+                decisiveState.add(List.of(
+                        run.id(),
+                        engine.idleRound(),
+                        engine.decisionSequence(),
+                        Arrays.stream(engine.receivedCounts()).sum()));
+            }
+            decisiveState.add(run.refusal());
         }
         long intervalMillis = participant.getWorkShare().isIdle() ? REPORT_MILLIS : LOAD_REPORT_MILLIS;
         if (decisiveState.equals(reportedState) && now - reportMillis < intervalMillis) {

@@ -9,6 +9,7 @@ import dev.untaint.core.message.CopyPage;
 import dev.untaint.core.message.LineageMessage.CommittedRepair;
 import dev.untaint.core.message.LineageMessage.StateReply;
 import dev.untaint.core.message.LineageMessage.StateRequest;
+import dev.untaint.core.repair.EngineRun;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.List;
 import java.util.Map;
@@ -139,10 +140,12 @@ final class GroupResumption {
             propose(new GroupCommand.Barrier());
             return;
         }
+        EngineRun engineRun = part.closure().engineRun();
         var repair = new PreparedRepair(
                 runId,
                 attempt,
                 part.closure()
+                        .withEngineRun(engineRun == null ? null : engineRun.withoutRevisions())
                         .withContent(
                                 List.of(),
                                 state.getExpiredOffset(),

@@ -60,14 +60,13 @@ final class HoldChecks {
         boolean traced = true;
         for (TraceRun run : tracing) {
             long round = run.getDirective().round();
-            traced &= run.getDriver().canLookUpMembers();
+            traced &= run.canLookUpMembers();
             traced &= round
                     >= check.requiredRounds.computeIfAbsent(run.getDirective().id(), _ -> round + ROUNDS_TO_WAIT);
         }
         if (traced) {
             LongStream memberIds = Arrays.stream(check.message.requestIds())
-                    .filter(id ->
-                            tracing.stream().anyMatch(run -> run.getDriver().isMember(id)));
+                    .filter(id -> tracing.stream().anyMatch(run -> run.isMember(id)));
             LongStream expiredIds = Arrays.stream(check.message.ownRequestIds())
                     .filter(id -> tracing.stream()
                             .anyMatch(run ->

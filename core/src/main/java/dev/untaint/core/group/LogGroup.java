@@ -16,6 +16,7 @@ import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.trace.Tracer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -174,7 +175,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         return leader != null;
     }
 
-    /** Returns whether this replica leads, and no run, repair, resubmission or layout transfer is in progress. */
+    /** Returns whether this replica leads, and no run, repair or layout transfer is in progress. */
     public boolean isLeaderIdle() {
         return leader != null && leader.isIdle();
     }
@@ -242,13 +243,23 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getClosuresBefore(epoch);
     }
 
+    /** Returns the tracer of a plan that is not being applied, so that no command waits for it, or null. */
+    public @Nullable Tracer findPlanTracer(long repairId) {
+        for (TraceRun run : leader == null ? List.<TraceRun>of() : leader.getRuns()) {
+            if (run.getRepairId() == repairId && !run.isStaging() && run.getDriver() instanceof TracerDriver driver) {
+                return driver.findTracer();
+            }
+        }
+        return null;
+    }
+
     /** Returns the closure of a committed repair, or what a run has found so far, or null. */
     public @Nullable Closure findClosure(long repairId) {
         Stream<Closure> traced = leader == null
                 ? Stream.of()
                 : leader.getRuns().stream()
                         .filter(run -> run.getRepairId() == repairId)
-                        .map(run -> run.createClosure(run.getMembers()));
+                        .map(TraceRun::createPlanClosure);
         return Stream.concat(
                         state.getSavedClosures().stream()
                                 .filter(closure -> closure.repairId() == repairId)

@@ -8,6 +8,7 @@ import dev.untaint.core.message.ControlMessage.MemberInventory;
 import dev.untaint.core.message.ControlMessage.MemberSource;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +51,10 @@ final class MemberExchange {
     private final Map<Integer, Peer> peers = new TreeMap<>();
 
     private final Map<MemberSource, Request> requests = new HashMap<>();
+
+    /** The batches that were sent last. Encoding a window of them for each peer would stall the owner thread. */
+    private final LinkedHashMap<MemberBatch, byte[]> encodings = new LinkedHashMap<>();
+
     private Stamp runId;
     private boolean mayLackEndedBatches;
 
@@ -91,6 +96,8 @@ final class MemberExchange {
                 peer.window.acknowledge(ack.batchCount(), node.getMonotonicMillis());
                 sendOwnBatches(peer, node.getMonotonicMillis());
             }
+            case ControlMessage.ReplayBatch _ ->
+                throw new IllegalStateException("run " + runId + " has no replay engine");
             case MemberInventory inventory -> onInventory(peer, inventory);
             case ControlMessage.MembersRequest request -> {
                 int toIndex = Math.min(request.toIndex(), logs.getEntryCount(request.source()));
@@ -121,7 +128,9 @@ final class MemberExchange {
 
     private void onMembers(Peer peer, ControlMessage.Members members) {
         logs.addReceived(
-                members.source(), members.index(), new MemberLogs.Entry(members.batch(), members.dependencies()));
+                members.source(),
+                members.index(),
+                new MemberLogs.Entry(MemberBatch.CODEC.decode(members.batch()), members.dependencies()));
         peer.unacknowledgedCount++;
         peer.ackDueMillis = Math.min(peer.ackDueMillis, node.getMonotonicMillis() + ACK_DELAY_MILLIS);
     }
@@ -151,9 +160,11 @@ final class MemberExchange {
 
     private void sendBatch(Peer peer, MemberSource batchSource, int index) {
         MemberLogs.Entry entry = logs.getEntry(batchSource, index);
-        node.send(
-                peer.nodeId,
-                new ControlMessage.Members(runId, batchSource, index, entry.dependencies(), entry.batch()));
+        byte[] encoded = encodings.computeIfAbsent(entry.batch(), MemberBatch.CODEC::encode);
+        if (encodings.size() > 2 * WINDOW_BATCHES) {
+            encodings.pollFirstEntry();
+        }
+        node.send(peer.nodeId, new ControlMessage.Members(runId, batchSource, index, entry.dependencies(), encoded));
     }
 
     private void acknowledgeIfDue(Peer peer, MemberSource peerSource, long nowMillis) {

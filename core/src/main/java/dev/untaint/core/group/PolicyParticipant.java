@@ -16,8 +16,8 @@ final class PolicyParticipant {
     private final Collection<ShardSession> sessions;
     private final HoldChecks holdChecks;
     private final SenderLookups senderLookups;
-    private final ResubmissionParticipant resubmission;
     private final ActivityWatcher activity;
+    private final PinChecks pinChecks;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
     private long proposedVersion;
 
@@ -26,8 +26,8 @@ final class PolicyParticipant {
         this.sessions = sessions;
         holdChecks = new HoldChecks(term, runs);
         senderLookups = new SenderLookups(term);
-        resubmission = new ResubmissionParticipant(term, sessions);
         activity = new ActivityWatcher(term);
+        pinChecks = new PinChecks(term);
     }
 
     /** Call it before the directive's layout is proposed, so that no stream arrives before the policy. */
@@ -43,13 +43,7 @@ final class PolicyParticipant {
         switch (request) {
             case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
             case StreamMessage.SenderLookup lookup -> senderLookups.onLookup(shardId, lookup);
-            case StreamMessage.FetchCandidates fetch -> resubmission.onFetch(shardId, fetch);
-            case StreamMessage.KeyWritesLookup lookup -> resubmission.onLookup(shardId, lookup);
         }
-    }
-
-    void onMessage(int senderNodeId, ControlMessage.ResubmissionMessage message) {
-        resubmission.onMessage(senderNodeId, message);
     }
 
     void reconcile() {
@@ -64,8 +58,8 @@ final class PolicyParticipant {
             }
         }
         holdChecks.reconcile();
-        resubmission.reconcile();
         activity.reconcile(directive.watches());
+        pinChecks.reconcile(directive.pinCheck());
     }
 
     private ControlMessage.HoldReport createHoldReport() {
@@ -79,7 +73,7 @@ final class PolicyParticipant {
             if (held != null && status.version() == policy.version() && !session.isDown()) {
                 effectCount += held.effectCount();
                 childCount += held.childCount();
-            } else if (session.getStream().getState().endPosition() > 0) {
+            } else if (session.getStream().getState().endPosition() > 0 && !session.isDormant()) {
                 uncounted.add(session.describe());
             }
         }
@@ -104,8 +98,7 @@ final class PolicyParticipant {
                 lagging,
                 createHoldReport(),
                 worklistEffects,
-                resubmission.getProgress(),
-                resubmission.describeWaits(),
-                activity.listActiveRepairIds());
+                activity.listActiveRepairIds(),
+                pinChecks.createReport(sessions));
     }
 }

@@ -5,6 +5,7 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.GroupDirective;
 import dev.untaint.core.message.ControlMessage.RunDirective;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.WorkShare;
@@ -40,7 +41,7 @@ final class RepairParticipant {
     /** The run whose tracer fills the feeds. It outlives its entry in {@link #runs} once it is prepared. */
     private Stamp feedRunId = Stamp.ZERO;
 
-    private @Nullable TracerDriver feedDriver;
+    private @Nullable RunDriver feedDriver;
 
     /** The repair of a Prepare command that is proposed and not yet applied. */
     private @Nullable PreparedRepair preparing;
@@ -86,7 +87,7 @@ final class RepairParticipant {
         List<Stamp> runIds = next.runs().stream().map(RunDirective::id).toList();
         runs.values()
                 .removeIf(run -> !runIds.contains(run.getDirective().id())
-                        && !next.tracedRepairIds().contains(run.getRepairId()));
+                        && (run instanceof ReplayRun || !next.tracedRepairIds().contains(run.getRepairId())));
         runs.values().stream()
                 .filter(run -> !runIds.contains(run.getDirective().id()))
                 .forEach(TraceRun::awaitNextRun);
@@ -97,7 +98,8 @@ final class RepairParticipant {
                 run.setDirective(runDirective);
             } else if (setup != null
                     && setup.leaders().get(term.node.getGroup()).term() == term.number
-                    && setup.epoch() == term.state.getEpoch() + 1) {
+                    && setup.epoch() == term.state.getEpoch() + 1
+                    && (setup.engine() == null || hasLayout(next.layout()))) {
                 runs.put(runDirective.id(), startRun(runDirective, setup));
             }
         }
@@ -110,6 +112,12 @@ final class RepairParticipant {
         return true;
     }
 
+    /** Engines send to the group that holds a key, so all must have the same layout. */
+    private boolean hasLayout(LayoutState layout) {
+        return term.state.getLayout().getFollowed().changes().size()
+                == layout.changes().size();
+    }
+
     /** Continues or replaces the previous run of the same repair. */
     private TraceRun startRun(RunDirective runDirective, ControlMessage.RunSetup setup) {
         long layoutSequence = directive.layout().sequence();
@@ -119,14 +127,15 @@ final class RepairParticipant {
                 .orElse(null);
         if (previous != null) {
             runs.remove(previous.getDirective().id());
-            if (previous.canContinue(runDirective, setup, layoutSequence)) {
-                previous.continueIn(runDirective, setup);
+            if (previous.tryContinue(runDirective, setup, layoutSequence)) {
                 return previous;
             }
         }
         // A containment traces whatever history is left, and then keeps it from expiring.
         long coveredFromMillis = setup.scope() != null ? 0 : expiry.getCoveredFromMillis(setup.retainedFromMillis());
-        return new TraceRun(term, runDirective, setup, coveredFromMillis, layoutSequence);
+        return setup.engine() != null
+                ? new ReplayRun(term, runDirective, setup, coveredFromMillis, sessions)
+                : new TracerRun(term, runDirective, setup, coveredFromMillis, layoutSequence);
     }
 
     private @Nullable TraceRun findByFirstRunId(Stamp firstRunId) {
@@ -143,10 +152,13 @@ final class RepairParticipant {
                 runs.values().stream().filter(TraceRun::isStaging).findFirst().orElse(null);
         proposeTransition(staging);
         PreparedRepair undecided = preparing != null ? preparing : term.state.getPrepared();
+        if (undecided == null && staging != null) {
+            staging.abandonAttemptIfTimedOut();
+        }
         PreparedRepair fixed = undecided != null ? undecided : term.state.findUnfinished();
         Stamp fence = undecided != null
                 ? undecided.attempt()
-                : staging != null ? staging.getDirective().attempt() : null;
+                : staging != null ? staging.getDirective().findFence() : null;
         if (term.state.getLineage().isResuming()) {
             fence = new Stamp(term.number, 0); // No command may run before the repairs that the group lacks.
         }
@@ -154,8 +166,8 @@ final class RepairParticipant {
         active = staging != null || fixed != null || (commit != null && !commit.done());
 
         selectFeedDriver(fixed, staging);
-        term.releaseTracers(
-                driver -> driver != feedDriver && runs.values().stream().noneMatch(run -> run.getDriver() == driver));
+        term.releaseTracers(driver -> !driver.equals(feedDriver)
+                && runs.values().stream().noneMatch(run -> run.getDriver().equals(driver)));
         int feedEpoch = feedDriver == null ? 0 : feedDriver.getEpoch();
         for (ShardSession session : sessions) {
             session.updateFeed(
@@ -165,11 +177,12 @@ final class RepairParticipant {
             if (active) {
                 session.closeIfUnresponsive(fence);
             }
-            session.sendDirective(fence, feedEpoch, active, getWorkShare(), recentMembers);
+            session.sendDirective(
+                    fence, feedEpoch, active, getWorkShare(), recentMembers, createReplayDirective(session.getId()));
         }
         for (TraceRun run : runs.values()) {
             run.reconcile(sessions);
-            if (run.getDriver() != feedDriver) {
+            if (!run.getDriver().equals(feedDriver)) {
                 run.getDriver().advance(List.of(), false, run.selectShare(getWorkShare()));
             }
         }
@@ -181,6 +194,14 @@ final class RepairParticipant {
                     fixed == null && staging != null ? staging.selectShare(getWorkShare()) : WorkShare.FULL);
         }
         expiry.reconcile(directive, sessions, runs.values());
+    }
+
+    private StreamMessage.ReplayDirective createReplayDirective(int shardId) {
+        StreamMessage.ReplayDirective replay = StreamMessage.ReplayDirective.NONE;
+        for (TraceRun run : runs.values()) {
+            replay = run instanceof ReplayRun replayRun ? replayRun.extendDirective(shardId, replay) : replay;
+        }
+        return replay;
     }
 
     /** Proposes the next step of the two-phase commit, one at a time. */
@@ -228,7 +249,7 @@ final class RepairParticipant {
             TraceRun run = findByFirstRunId(runId);
             feedDriver = run != null
                     ? run.getDriver()
-                    : fixed != null ? TracerDriver.createFrozen(term, fixed.closure()) : null;
+                    : fixed != null ? RevisionFeeds.createFrozen(term, fixed.closure()) : null;
             sessions.forEach(ShardSession::discardFeed);
         }
     }
@@ -262,7 +283,7 @@ final class RepairParticipant {
         for (ShardSession session : sessions) {
             StreamState stream = session.getStream().getState();
             StreamSummary summary = stream.summary();
-            if (stream.writerEpoch() > 0) {
+            if (stream.writerEpoch() > 0 && !session.isDormant()) {
                 minFinishedEpoch = Math.min(minFinishedEpoch, summary.finishedEpoch());
             }
             if (summary.epoch() == epoch) {
@@ -274,7 +295,8 @@ final class RepairParticipant {
                     && (hasWork || !session.getStream().isOffline())) {
                 waitingFor.add(session.describe());
             }
-            progress += session.getProgress();
+            // The recovery of a shard that has finished is no progress of the repair.
+            progress += summary.finishedEpoch() < epoch ? session.getProgress() : epoch;
         }
         return new ControlMessage.FinishReport(
                 epoch,

@@ -4,12 +4,14 @@ import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.history.History;
+import dev.untaint.core.history.KeyPages;
 import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,11 +36,17 @@ final class StreamSession {
 
     private static final int FETCH_BYTES = 1 << 20;
 
+    /** An owner with an empty store loads keys on demand, and each of those waits for a page of its scan. */
+    private static final int ON_DEMAND_FETCH_BYTES = 128 << 10;
+
     private final GroupTerm term;
     private final ShardInfo shard;
     private final Runnable onAppended;
     /** The nodes for which a page is being read. */
     private final Set<Integer> fetchingNodeIds = new HashSet<>();
+
+    /** The same for the pages of single keys, for which calls wait. */
+    private final Set<Integer> keyFetchingNodeIds = new HashSet<>();
 
     private long heardMillis;
     private long leaseEndMillis;
@@ -244,20 +252,30 @@ final class StreamSession {
 
     void onFetch(StreamMessage.Fetch request) {
         int nodeId = term.node.shardAddresses().getNodeId(shard.id());
+        boolean isOwner = nodeId == term.node.shardAddresses().getOwnerNodeId(shard.id());
         // A standby fetches the newest records all the time, which must not postpone expiry.
-        if (request.baseCursor() != null || nodeId == term.node.shardAddresses().getOwnerNodeId(shard.id())) {
+        if (request.baseCursor() != null || isOwner) {
             fetchMillis = term.node.getMonotonicMillis();
         }
-        if (!fetchingNodeIds.add(nodeId)) {
+        List<String> keys = request.keys();
+        Set<Integer> busyNodeIds = keys.isEmpty() ? fetchingNodeIds : keyFetchingNodeIds;
+        if (keys.size() > StreamMessage.Fetch.MAX_KEYS || !busyNodeIds.add(nodeId)) {
             return;
         }
         StoredStream stored = term.state.getLayout().getStoredStream(shard.id());
         var base = new StreamMessage.CopiedBase(stored.transferId(), stored.basePosition());
         History history = term.state.getHistory();
+        int maxBytes = request.afterPosition() == 0 && isOwner ? ON_DEMAND_FETCH_BYTES : FETCH_BYTES;
         term.submitRead(
-                () -> history.fetchLatest(shard.id(), request.afterPosition(), request.baseCursor(), FETCH_BYTES),
+                () -> keys.isEmpty()
+                        ? history.fetchLatest(shard.id(), request.afterPosition(), request.baseCursor(), maxBytes)
+                        : KeyPages.readPage(history, shard.id(), keys, request.baseCursor(), maxBytes),
                 page -> {
-                    fetchingNodeIds.remove(nodeId);
+                    busyNodeIds.remove(nodeId);
+                    if (!term.state.getLayout().holdsStream(shard.id())
+                            || term.state.getLayout().getStreamId(shard.id()) != stored.streamId()) {
+                        return; // The stream has moved during the read, so its snapshot may have been deleted.
+                    }
                     term.node.sendToShard(
                             nodeId,
                             shard.id(),
@@ -265,7 +283,7 @@ final class StreamSession {
                                     request.fetchId(), page, base, getState().writerEpoch()));
                 },
                 error -> {
-                    fetchingNodeIds.remove(nodeId);
+                    busyNodeIds.remove(nodeId);
                     throw error;
                 });
     }
@@ -276,16 +294,34 @@ final class StreamSession {
         }
         List<Closure> closures = term.state.getClosuresBefore(lookup.epoch() + 1);
         long[] undoneIds = lookup.items().stream()
-                .filter(item -> closures.stream()
-                        .anyMatch(closure -> closure.epoch() > item.epoch()
-                                && (closure.selector().matches(item.request())
-                                        || closure.contains(item.request().id()))))
+                .filter(item -> isUndone(item, closures))
                 .mapToLong(item -> item.request().id())
                 .toArray();
+        int replayEpoch = closures.stream()
+                .filter(Closure::isReplay)
+                .mapToInt(Closure::epoch)
+                .max()
+                .orElse(0);
         int expiredEpoch = lookup.epoch();
         for (Closure closure : closures.reversed()) {
             expiredEpoch -= closure.epoch() == expiredEpoch ? 1 : 0;
         }
-        term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds, expiredEpoch));
+        term.node.send(
+                shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds, expiredEpoch, replayEpoch));
+    }
+
+    private static boolean isUndone(StreamMessage.LookupItem item, List<Closure> closures) {
+        int newestEpoch = item.epoch();
+        boolean undone = false;
+        for (Closure closure : closures) {
+            if (closure.epoch() > newestEpoch) {
+                long cause = closure.findCause(item.request().id());
+                if (cause != Closure.NO_CAUSE || closure.selector().matches(item.request())) {
+                    newestEpoch = closure.epoch();
+                    undone = cause != MemberBatch.RESTORED;
+                }
+            }
+        }
+        return undone;
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.StreamMessage;
@@ -107,6 +108,13 @@ public record StreamState(
                 limitMillis,
                 limitMillis,
                 summary);
+    }
+
+    /** Returns whether its service is retired, and its last owner has stopped without pending work. */
+    public boolean isDormant(Topology topology) {
+        return released
+                && summary.pendingSends() + summary.pendingEffects() == 0
+                && topology.isRetired(topology.getShard(shardId).service());
     }
 
     boolean accepts(StreamMessage.Append append) {

@@ -47,11 +47,15 @@ final class TracerWarmUp {
         long delayMillis = leader != null ? LEADER_DELAY_MILLIS : FOLLOWER_DELAY_MILLIS;
         if (!started && idle && node.getMonotonicMillis() - startMillis >= delayMillis) {
             started = true;
-            advance(new WarmUpTrace(
+            var trace = new WarmUpTrace(
                     history,
                     state.getLayout().getTopology(),
                     state.getClosures(),
-                    node.tracerBudget().getMaxBytes() / BUDGET_DIVISOR));
+                    node.tracerBudget().getMaxBytes() / BUDGET_DIVISOR);
+            if (leader == null) {
+                trace.shortenTrace();
+            }
+            advance(trace);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.core.history;
 
+import java.util.Set;
+
 /** A history that the owner thread of a log group extends. No method waits for a disk. */
 public interface HistoryWriter extends History {
     /** Appends the {@code records} of an append message. {@code timeMillis} is the leader's cluster time. */
@@ -7,6 +9,9 @@ public interface HistoryWriter extends History {
 
     /** Allows the records before {@code offset} to be folded into their streams' base states, and then deleted. */
     void expire(long offset);
+
+    /** Allows the snapshots and base states of exactly these streams to be deleted. It is not saved. */
+    default void setDiscardedStreams(Set<Integer> streamIds) {}
 
     /** Names the service of a copied stream, whose id is no shard's. It is not saved, and precedes the appends. */
     void registerStream(int streamId, String service);

@@ -1,9 +1,13 @@
 package dev.untaint.core.history;
 
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.PairingLayout;
 import dev.untaint.core.store.StoreLayout;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,10 @@ public record KeyFilter(Predicate<String> isSelected) {
         return switch (record) {
             case StreamRecord.Step step -> isSelected.test(step.key()) ? step : null;
             case StreamRecord.Compensated compensated -> isSelected.test(compensated.key()) ? compensated : null;
+            case StreamRecord.ReplayRecord replayed -> isSelected.test(replayed.key()) ? replayed : null;
+            case StreamRecord.EffectQueued queued -> isSelected.test(queued.key()) ? queued : null;
+            case StreamRecord.EffectResultSaved saved ->
+                isSelected.test(saved.result().key()) ? saved : null;
             case StreamRecord.QueryBatch batch ->
                 new StreamRecord.QueryBatch(
                         QueryReads.encode(QueryReads.decode(batch.compressedReads()).stream()
@@ -29,7 +37,16 @@ public record KeyFilter(Predicate<String> isSelected) {
         return switch (record) {
             // The source keeps its lines in the reports of earlier repairs.
             case StreamRecord.EffectResolved resolved -> StoreLayout.createEffectRemoval(resolved);
-            case StreamRecord.Resubmitted _, StreamRecord.Withheld _, StreamRecord.IrreversibleEffects _ -> null;
+            case StreamRecord.Resubmitted _, StreamRecord.Withheld _ -> null;
+            case StreamRecord.IrreversibleEffects batch -> {
+                Mutation entry = PairingLayout.createBatchEntry(batch);
+                yield new StreamRecord.BaseEntries(List.of(entry.key()), List.of(batch.batch()));
+            }
+            case StreamRecord.PairingRecord paired ->
+                paired.withPairings(paired.pairings().stream()
+                        .filter(pairing -> isSelected.test(pairing.key()))
+                        .map(EffectPairing::withoutListing)
+                        .toList());
             case StreamRecord.RepairFinished finished -> new StreamRecord.RepairFinished(finished.epoch(), new long[0]);
             case StreamRecord.BaseEntries entries -> filterEntries(entries);
             default -> filterRecord(record);

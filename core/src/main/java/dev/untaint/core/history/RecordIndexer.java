@@ -5,6 +5,7 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -53,6 +54,15 @@ public final class RecordIndexer {
             }
         } else if (record.isRepairRecord()) {
             addTerm(Index.REPAIR, Terms.ofRepair(record.getEpoch()));
+        } else if (record.decode() instanceof StreamRecord.EffectsPairedLate paired) {
+            addTerm(Index.REPAIR, Terms.ofLatePairings(paired.epoch()));
+        } else if (record.decode() instanceof StreamRecord.EffectResultSaved saved) {
+            addTerm(Index.REPAIR, Terms.ofEffectResult(saved.result().effectId()));
+        } else if (record.isReplayRecord()) {
+            addTerm(Index.REPAIR, Terms.ofKeyRevisions(Terms.ofKey(getServiceHash(shardId), record.getKey())));
+            if (record.decode() instanceof StreamRecord.Revised revised) {
+                addTerm(Index.REPAIR, Terms.ofRunRevisions(revised.runId(), revised.shardId()));
+            }
         }
         if (record.isStep() || record.isCompensated()) {
             long keyTerm = Terms.ofKey(getServiceHash(shardId), record.getKey());

@@ -1,5 +1,6 @@
 package dev.untaint.core.history;
 
+import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.TraceId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -74,9 +75,31 @@ public final class Terms {
         return HashCommon.murmurHash3(traceId.high()) ^ traceId.low();
     }
 
+    /** Returns the term of a key's replay records in {@link Index#REPAIR}. It is greater than that of any epoch. */
+    public static long ofKeyRevisions(long keyTerm) {
+        return (1L << HASH_BITS) | shortenTerm(keyTerm);
+    }
+
+    /** Like {@link #ofKeyRevisions}, for the revisions that a shard has appended for a run. */
+    public static long ofRunRevisions(Stamp runId, int shardId) {
+        return (2L << HASH_BITS)
+                | shortenTerm(
+                        HashCommon.murmurHash3(HashCommon.murmurHash3(runId.term()) + runId.sequence()) + shardId);
+    }
+
     /** Repair terms never collide. */
     public static long ofRepair(int epoch) {
         return epoch;
+    }
+
+    /** Returns the term, in {@link Index#REPAIR}, of the pairings that were made after the repair of {@code epoch}. */
+    public static long ofLatePairings(int epoch) {
+        return (1L << Integer.SIZE) + epoch;
+    }
+
+    /** Returns the term, in {@link Index#REPAIR}, of the records that save an effect's result. */
+    public static long ofEffectResult(long effectId) {
+        return (3L << HASH_BITS) | shortenTerm(effectId);
     }
 
     public static long hashService(String service) {

@@ -91,8 +91,12 @@ final class Handover {
         }
     }
 
+    /** The successor's response must reflect the shard that this process has handed over last. */
     void startAttemptIfReady(long nowMillis) {
-        if (nowMillis < readyUntilMillis && nowMillis >= nextAttemptMillis && shard.isServing()) {
+        if (nowMillis < readyUntilMillis
+                && nowMillis >= nextAttemptMillis
+                && responseMillis > host.handoverMillis + READY_MILLIS
+                && shard.isServing()) {
             int doublingCount = host.isDrained(host.self.nodeId())
                     ? Math.clamp((long) attemptCount - SHORT_ATTEMPT_COUNT, 0, MAX_TIMEOUT_DOUBLINGS)
                     : 0;

@@ -7,6 +7,7 @@ import dev.untaint.core.message.Message;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.ShardMessage;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.ShardReport;
@@ -29,6 +30,7 @@ final class HostedShard {
     private static final double RATE_SMOOTHING = 0.3;
 
     final Shard shard;
+    final ReachabilityMonitor reachability;
 
     private final HostContext host;
     private final ShardInfo info;
@@ -58,6 +60,7 @@ final class HostedShard {
                 stores.state(),
                 stores.feeds(),
                 host.code);
+        reachability = new ReachabilityMonitor(host, info, shard);
         neededMillis = host.getMonotonicMillis();
         rateMillis = neededMillis;
     }
@@ -75,6 +78,10 @@ final class HostedShard {
     }
 
     void onMessage(int senderId, ShardMessage message) {
+        if (message instanceof StreamMessage.CallersCutOff report) {
+            reachability.onCallersCutOff(report);
+            return;
+        }
         if (!(message instanceof CallMessage call) || acceptsMessage(call)) {
             shard.onMessage(senderId, message);
             answerProbes();
@@ -124,6 +131,7 @@ final class HostedShard {
         Assignment assignment = host.table.getAssignment(info.id());
         long writerEpoch = shard.getWriterEpoch();
         wasReady |= isReady();
+        reachability.onTick(nowMillis);
         shard.setPreferred(assignment.targetId() == nodeId);
         host.router.setOwner(info.id(), nodeId, writerEpoch);
         answerProbes();

@@ -49,6 +49,9 @@ public final class ShardHost {
     private static final long TICK_MILLIS = 50;
     /** After a handover, a stopping process refuses calls for this long, until all callers know the new owner. */
     private static final long LINGER_MILLIS = 400;
+    /** A new JVM runs cold code, so it takes no shard this soon after its start, or after its first shard. */
+    private static final long WARM_UP_MILLIS = 1_500;
+
     /** Shards other than the home shard get this fraction of its heap for a repair's feed. */
     private static final int GUEST_FEED_DIVISOR = 4;
 
@@ -90,6 +93,8 @@ public final class ShardHost {
 
     private final long processId;
     private List<ShardReport.Role> reportedRoles = List.of();
+    private long warmUpEndMillis;
+    private boolean hasServed;
     private long heartbeatMillis = Long.MIN_VALUE;
 
     private @Nullable Runnable onStopped;
@@ -137,6 +142,7 @@ public final class ShardHost {
 
     /** Call it once. */
     public void start() {
+        warmUpEndMillis = host.getMonotonicMillis() + WARM_UP_MILLIS;
         shards.values().forEach(home -> home.shard.start());
         host.environment
                 .background()
@@ -167,7 +173,7 @@ public final class ShardHost {
                 if (NodeIds.isShard(routed.senderId())) {
                     host.router.onMessage(senderNodeId, routed);
                 }
-                deliverMessage(routed);
+                deliverMessage(senderNodeId, routed);
             }
             case ShardMessage body -> onMessage(senderNodeId, new Routed(senderNodeId, host.self.nodeId(), 0, body));
             case PlacementMessage.Update update when NodeIds.isLogNode(senderNodeId) -> onUpdate(senderNodeId, update);
@@ -175,6 +181,8 @@ public final class ShardHost {
                 host.environment
                         .network()
                         .send(senderNodeId, new PlacementMessage.TakeoverStatus(shardId, prepareTakeover(shardId)));
+            case PlacementMessage.OwnerUnreachable(int shardId)
+            when shards.containsKey(shardId) -> shards.get(shardId).reachability.onOwnerUnreachable(senderNodeId);
             case PlacementMessage.TakeoverStatus(int shardId, var readiness)
             when shards.containsKey(shardId) -> shards.get(shardId).onTakeoverStatus(senderNodeId, readiness);
             default -> {
@@ -188,7 +196,8 @@ public final class ShardHost {
         Routed refusal = Refusals.createRefusal(message, false, "");
         if (refusal != null && !(message.body() instanceof CallMessage.Probe)) {
             if (refusal.receiverId() == message.senderId()) {
-                deliverMessage(refusal); // At once, since the disconnect that follows would fail the call.
+                // At once, since the disconnect that follows would fail the call.
+                deliverMessage(host.self.nodeId(), refusal);
             } else {
                 host.router.send(message.senderId(), 0, refusal.receiverId(), refusal.body());
             }
@@ -267,9 +276,12 @@ public final class ShardHost {
         hosted.shard.getMetrics().counters().forEach((counter, count) -> sums.merge(counter, count, Long::sum));
     }
 
-    private void deliverMessage(Routed message) {
+    private void deliverMessage(int senderNodeId, Routed message) {
         HostedShard hosted = shards.get(message.receiverId());
         if (hosted != null) {
+            if (message.body() instanceof CallMessage.Invoke || message.body() instanceof CallMessage.Forward) {
+                hosted.reachability.onCall(senderNodeId);
+            }
             hosted.onMessage(message.senderId(), message.body());
         } else if (NodeIds.isForwarder(message.receiverId())) {
             forwarder.onMessage(message.senderId(), message.body());
@@ -302,12 +314,25 @@ public final class ShardHost {
             return PlacementMessage.Readiness.UNAVAILABLE;
         }
         requestedShardIds.add(shardId);
-        return hosted == null ? PlacementMessage.Readiness.CATCHING_UP : hosted.prepareTakeover();
+        return hosted == null || isWarmingUp() ? PlacementMessage.Readiness.CATCHING_UP : hosted.prepareTakeover();
+    }
+
+    private boolean isWarmingUp() {
+        updateWarmUp();
+        return host.getMonotonicMillis() < warmUpEndMillis;
+    }
+
+    private void updateWarmUp() {
+        if (!hasServed && shards.values().stream().anyMatch(hosted -> hosted.shard.isOwner())) {
+            hasServed = true;
+            warmUpEndMillis = host.getMonotonicMillis() + WARM_UP_MILLIS;
+        }
     }
 
     private void onTick() {
         host.environment.clock().schedule(TICK_MILLIS, this::onTick);
         long now = host.getMonotonicMillis();
+        updateWarmUp();
         host.router.onTick();
         forwarder.pendingReplies.onTick(now);
         advanceShards(now);

@@ -3,8 +3,10 @@ package dev.untaint.core.host;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.ShardMessage;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.PlacementTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -22,6 +24,21 @@ final class ShardRouter {
     /** A shard counts as unresponsive if nothing has arrived from it for this many ticks after a request. */
     private static final int UNRESPONSIVE_TICKS = 3;
 
+    /** After probes without a response for this many ticks, the shard's standby gets a report. */
+    private static final int UNREACHABLE_TICKS = 4;
+
+    /**
+     * The interval of the probes that reach the standby, and of those that no held call causes. A standby responds to
+     * its probers once it serves, and the probes of a thousand callers at each tick would saturate its host.
+     */
+    private static final int REPEAT_TICKS = 5;
+
+    /** Such probes end this many ticks after the last request that timed out. */
+    private static final int MAX_PROBING_TICKS = 40;
+
+    /** During congestion, a probe reaches other processes only after this many ticks without a response. */
+    private static final int CONGESTED_UNREACHABLE_TICKS = 40;
+
     /** What the router reports about other shards. */
     interface Listener {
         void onOwnerChanged(int shardId, int previousNodeId);
@@ -36,8 +53,16 @@ final class ShardRouter {
         /** 0 unless a request is unanswered. */
         int waitTickCount;
 
+        /** 0 unless the owner has sent nothing since a probe. */
+        long firstProbeTick;
+
+        long lastProbeTick;
+        long probingEndTick;
         boolean watched;
         boolean unresponsive;
+
+        /** The last message of {@link #nodeId} was a refusal, so the shard may have moved. */
+        boolean refusing;
 
         Route(int shardId) {
             this.shardId = shardId;
@@ -51,6 +76,9 @@ final class ShardRouter {
     private final Listener listener;
     private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final List<Route> watchedRoutes = new ArrayList<>();
+
+    private final CongestionDetector congestion = new CongestionDetector();
+    private long tick = 1;
 
     ShardRouter(int nodeId, Network network, PlacementTable table, Listener listener) {
         this.nodeId = nodeId;
@@ -70,8 +98,19 @@ final class ShardRouter {
             return;
         }
         Route route = getRoute(receiverId);
+        if (message instanceof CallMessage.Probe && !congestion.tryStartProbe(senderId, receiverId)) {
+            return;
+        }
         network.send(route.nodeId, routed);
         if (message instanceof CallMessage.Probe) {
+            route.firstProbeTick = route.firstProbeTick == 0 ? tick : route.firstProbeTick;
+            if ((route.lastProbeTick != 0 && tick - route.lastProbeTick < REPEAT_TICKS)
+                    || (congestion.isCongested()
+                            && tick - route.firstProbeTick < CONGESTED_UNREACHABLE_TICKS
+                            && !route.refusing)) {
+                return;
+            }
+            route.lastProbeTick = tick;
             IntStream.concat(table.getAssignment(receiverId).streamNodeIds(), IntStream.of(receiverId))
                     .distinct()
                     .filter(otherId -> otherId != route.nodeId)
@@ -94,8 +133,22 @@ final class ShardRouter {
             changeRoute(route, senderNodeId, message.writerEpoch());
         }
         if (senderNodeId == route.nodeId) {
+            if (route.firstProbeTick != 0) {
+                recordProbeLatency(route);
+            }
+            route.refusing = message.body() instanceof CallMessage.Refused;
+            if (route.refusing || message.body() instanceof CallMessage.ProbeReply) {
+                congestion.endProbe(message.receiverId(), route.shardId);
+            }
             route.waitTickCount = 0;
-            route.unresponsive = message.body() instanceof CallMessage.Refused;
+            route.unresponsive = route.refusing;
+            route.firstProbeTick = 0;
+        } else if (message.body() instanceof CallMessage.Refused
+                && route.firstProbeTick != 0
+                && tick - route.firstProbeTick >= UNREACHABLE_TICKS
+                && !congestion.isCongested()) {
+            // The refusal proves that messages reach this process, so the fault is not its own.
+            network.send(senderNodeId, new PlacementMessage.OwnerUnreachable(route.shardId));
         }
     }
 
@@ -117,16 +170,36 @@ final class ShardRouter {
     }
 
     void onTick() {
+        tick++;
+        congestion.onTick(tick);
         for (Route route : List.copyOf(watchedRoutes)) {
             if (route.waitTickCount > 0 && route.waitTickCount++ == UNRESPONSIVE_TICKS) {
                 route.waitTickCount = 0;
                 route.unresponsive = true;
-                send(NodeIds.ofForwarder(nodeId), 0, route.shardId, new CallMessage.Probe());
+                route.probingEndTick = tick + MAX_PROBING_TICKS;
+                sendProbe(route);
                 listener.onUnresponsive(route.shardId);
             }
-            route.watched = route.waitTickCount > 0;
+            boolean probing = route.firstProbeTick != 0 && tick < route.probingEndTick;
+            if (probing && tick - route.lastProbeTick >= REPEAT_TICKS) {
+                sendProbe(route);
+            }
+            route.watched = route.waitTickCount > 0 || probing;
         }
         watchedRoutes.removeIf(route -> !route.watched);
+    }
+
+    private void sendProbe(Route route) {
+        if (!congestion.isCongested()) {
+            send(NodeIds.ofForwarder(nodeId), 0, route.shardId, new CallMessage.Probe());
+        }
+    }
+
+    private void recordProbeLatency(Route route) {
+        Member owner = table.findMember(route.nodeId);
+        if (owner != null && tick - route.firstProbeTick >= UNRESPONSIVE_TICKS) {
+            congestion.recordLateResponse(owner.failureDomain(), tick);
+        }
     }
 
     private void changeRoute(Route route, int ownerNodeId, long writerEpoch) {
@@ -134,7 +207,9 @@ final class ShardRouter {
         route.nodeId = ownerNodeId;
         route.writerEpoch = writerEpoch;
         route.unresponsive = false;
+        route.firstProbeTick = 0;
         if (previousNodeId != ownerNodeId) {
+            congestion.onOwnerChanged(route.shardId);
             listener.onOwnerChanged(route.shardId, previousNodeId);
         }
     }

@@ -19,6 +19,11 @@ public final class LogIds {
         return logId == METADATA ? "the metadata group" : "log group " + logId;
     }
 
+    /** Returns whether {@code message}, which other nodes may have relayed, contains a {@link #describeStop}. */
+    public static boolean describesStop(String message) {
+        return message.contains(ACCEPT_LOSS_COMMAND);
+    }
+
     /** Returns the message of every log line, health check and error about a log that has stopped. */
     public static String describeStop(int logId, String evidence) {
         return getName(logId) + " has stopped because it may have lost acknowledged writes: " + evidence

@@ -2,13 +2,14 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ChildSummary;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119. */
+/** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119 and 150-153. */
 public sealed interface InspectionMessage extends ShardMessage {
     /** What a shard sends back. */
     sealed interface Answer extends InspectionMessage {
@@ -25,6 +26,7 @@ public sealed interface InspectionMessage extends ShardMessage {
      *
      * @param recordedBeforeMillis after a flush, each command with an earlier id from this shard is in the log, or
      *     never will be
+     * @param resubmittableHandlers empty without a flush
      */
     @Tag(113)
     record Inspected(
@@ -33,7 +35,8 @@ public sealed interface InspectionMessage extends ShardMessage {
             boolean hasRules,
             Counters counters,
             List<KeyResult> keys,
-            List<EffectState> effects)
+            List<EffectState> effects,
+            List<String> resubmittableHandlers)
             implements Answer {}
 
     /** Asks for a page of the child requests that the shard has sent, and that are interrupted or wait. */
@@ -53,6 +56,24 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** {@code count} leaves out the children that were not listed. */
     @Tag(119)
     record ChildrenDismissed(long inspectionId, int count) implements Answer {}
+
+    /** Requests the pairings that the next repair would make now. It should have all changed calls of their keys. */
+    @Tag(150)
+    record PreviewPairings(long inspectionId, List<FeedItem.CallEmits> calls) implements InspectionMessage {}
+
+    /** The pairings that a report would list. A held emit has no id yet. */
+    @Tag(151)
+    record PairingsPreviewed(long inspectionId, List<EffectPairing> pairings) implements Answer {}
+
+    /** Moves held effects into the outbox. A repetition changes nothing. */
+    @Tag(152)
+    record ReleaseEffects(long inspectionId, List<HeldEffect> effects) implements InspectionMessage {}
+
+    /** {@code effectIds} are durably released, now or earlier. The others are no longer held. */
+    @Tag(153)
+    record EffectsReleased(long inspectionId, long[] effectIds) implements Answer {}
+
+    record HeldEffect(String key, long effectId) {}
 
     record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
 

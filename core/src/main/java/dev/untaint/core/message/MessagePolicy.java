@@ -51,7 +51,9 @@ public final class MessagePolicy {
                 NodeIds.isLogNode(nodeId)
                         && (heartbeat.report() == null
                                 || heartbeat.report().member().service().equals(services.apply(senderNodeId)));
-            case PlacementMessage.Update _ -> NodeIds.isLogNode(senderNodeId);
+            case PlacementMessage.Update _, PlacementMessage.StreamsVacant _ -> NodeIds.isLogNode(senderNodeId);
+            // At worst it causes a handover, and their rate is bounded.
+            case PlacementMessage.OwnerUnreachable _ -> !NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(senderNodeId);
             case PlacementMessage _ -> isSameService(senderNodeId, nodeId);
             default -> isBodyPermitted(senderNodeId, nodeId, message);
         };

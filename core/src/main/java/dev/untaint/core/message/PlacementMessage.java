@@ -29,6 +29,14 @@ public sealed interface PlacementMessage extends Message {
     @Tag(108)
     record TakeoverStatus(int shardId, Readiness readiness) implements PlacementMessage {}
 
+    /** The receiver has refused a probe of the sender, to which the shard's owner has not responded. */
+    @Tag(109)
+    record OwnerUnreachable(int shardId) implements PlacementMessage {}
+
+    /** A group's leader tells the coordinator that these shards have neither an owner nor a current standby. */
+    @Tag(111)
+    record StreamsVacant(List<Integer> shardIds) implements PlacementMessage {}
+
     enum Readiness {
         READY,
         CATCHING_UP,

@@ -7,15 +7,13 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
+import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.resubmission.Candidate;
-import dev.untaint.core.resubmission.FieldWrites;
-import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -116,10 +114,21 @@ public sealed interface StreamMessage extends ShardMessage {
      *
      * @param current its store lacks so little that it could take over at once
      * @param claiming it is the process that should get the stream next
+     * @param cutOffCallerCount the processes that reach it, and get no response from the owner
      */
     @Tag(14)
-    record Follow(long followId, long layoutDigest, StreamReceipt receipt, boolean current, boolean claiming)
+    record Follow(
+            long followId,
+            long layoutDigest,
+            StreamReceipt receipt,
+            boolean current,
+            boolean claiming,
+            int cutOffCallerCount)
             implements FromShard {}
+
+    /** Passes the count of a current standby's {@link Follow} on to the owner, which may then release the stream. */
+    @Tag(110)
+    record CallersCutOff(long writerEpoch, int callerCount) implements FromGroup {}
 
     /** The records up to {@code endPosition} are durable, and belong to {@code lineage}. */
     @Tag(15)
@@ -149,9 +158,18 @@ public sealed interface StreamMessage extends ShardMessage {
     /**
      * Asks for the next page of the stream. The answer is a base page if {@code baseCursor} is present or the records
      * after {@code afterPosition} have expired.
+     *
+     * @param keys unless it is empty, the response is a base page with only the fields of these keys
      */
     @Tag(6)
-    record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor, long copyId) implements FromShard {
+    record Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor, long copyId, List<String> keys)
+            implements FromShard {
+        public static final int MAX_KEYS = 256;
+
+        public Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor, long copyId) {
+            this(fetchId, afterPosition, baseCursor, copyId, List.of());
+        }
+
         /** Creates a fetch of the stream itself, and not of the copy that a {@link StreamPending} has named. */
         public Fetch(long fetchId, long afterPosition, byte @Nullable [] baseCursor) {
             this(fetchId, afterPosition, baseCursor, 0);
@@ -178,6 +196,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param epoch the number of committed repairs
      * @param fence the attempt for which the shard must hold commands and effects
      * @param feed absent if the shard has nothing staged. A committed epoch without a feed has no work for the shard.
+     * @param expiredBeforeMillis no repair reaches further back; 0 if no record has expired
      */
     @Tag(8)
     record ShardDirective(
@@ -189,8 +208,88 @@ public sealed interface StreamMessage extends ShardMessage {
             @Nullable Feed feed,
             ShardLayout layout,
             Policy policy,
-            WorkShare workShare)
+            WorkShare workShare,
+            ReplayDirective replay,
+            long expiredBeforeMillis)
+            implements FromGroup {
+        /** Creates a directive without a run of the replay engine. */
+        public ShardDirective(
+                Stamp stamp,
+                long writerEpoch,
+                int epoch,
+                List<Commit> commits,
+                @Nullable Stamp fence,
+                @Nullable Feed feed,
+                ShardLayout layout,
+                Policy policy,
+                WorkShare workShare) {
+            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, ReplayDirective.NONE, 0);
+        }
+    }
+
+    /**
+     * What the runs of the replay engine need of a shard.
+     *
+     * @param cutTimestamp every further step must have a later timestamp
+     * @param drain the attempt for which the shard must start no command or child request
+     */
+    record ReplayDirective(long cutTimestamp, @Nullable Stamp drain, List<KeyThrottle> throttles) {
+        public static final ReplayDirective NONE = new ReplayDirective(0, null, List.of());
+    }
+
+    /** Limits the calls that commands make on a key. */
+    record KeyThrottle(String key, int callsPerSecond) {}
+
+    /**
+     * How far a shard follows a {@link ReplayDirective}.
+     *
+     * @param cutPosition every step after this position has a timestamp after {@code cutTimestamp}
+     * @param timestamp an upper bound of the timestamps so far
+     * @param drained the last attempt in whose drain all requests with their root call on this shard have ended
+     * @param isRestricted the shard drains or throttles
+     */
+    record ReplayStatus(
+            long cutTimestamp,
+            long cutPosition,
+            long timestamp,
+            @Nullable Stamp drained,
+            boolean isRestricted) {}
+
+    /**
+     * Chunk {@code index}, from 0, of the revisions that a run has for the shard's stream.
+     *
+     * @param acknowledgedCount the chunks that are known to be durable, also those of earlier owners
+     * @param records encoded by {@link StreamRecord.Revised#CHUNK_CODEC}
+     */
+    @Tag(130)
+    record RevisionChunk(Stamp runId, long writerEpoch, long index, long acknowledgedCount, byte[] records)
             implements FromGroup {}
+
+    /** The first {@code chunkCount} chunks of the run are durable. */
+    @Tag(131)
+    record RevisionAck(Stamp runId, long writerEpoch, long chunkCount) implements RunMessage {}
+
+    /** A message for a run of the replay engine. */
+    sealed interface RunMessage extends FromShard {
+        Stamp runId();
+    }
+
+    /** A message for the shard's executor of replayed calls. */
+    sealed interface TaskRequest extends FromGroup {}
+
+    @Tag(132)
+    record RunTask(Stamp runId, long taskId, byte[] content) implements TaskRequest {}
+
+    @Tag(133)
+    record TaskResult(Stamp runId, long taskId, byte[] content) implements RunMessage {}
+
+    /** The tasks have no result yet. */
+    @Tag(134)
+    record PollTasks(Stamp runId, long[] taskIds) implements TaskRequest {}
+
+    /** The polled tasks that are not running. */
+    @Tag(135)
+    record MissingTasks(Stamp runId, long[] taskIds) implements RunMessage {}
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
     record Commit(int epoch, long repairId, long selectorEndMillis) {}
@@ -229,7 +328,9 @@ public sealed interface StreamMessage extends ShardMessage {
             String problem,
             boolean problemPermanent,
             PolicyStatus policy,
-            LiveLoad load)
+            LiveLoad load,
+            ReplayStatus replay,
+            List<String> pinnedFields)
             implements FromShard {}
 
     /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */
@@ -239,9 +340,32 @@ public sealed interface StreamMessage extends ShardMessage {
     /** {@code epoch} is the command's own: only later repairs are searched. */
     record LookupItem(RequestInfo request, int epoch) {}
 
-    /** The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. */
+    /**
+     * The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. The last
+     * replay has {@code replayEpoch}.
+     */
     @Tag(12)
-    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch) implements FromGroup {}
+    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch, int replayEpoch)
+            implements FromGroup {}
+
+    /** Asks for the outputs that ended commands have in the corrected history. */
+    @Tag(40)
+    record OutputLookup(long lookupId, List<OutputItem> items) implements FromShard {}
+
+    /** The command has its root call on {@code key}. Only the repairs up to {@code epoch} count. */
+    record OutputItem(long requestId, String key, int epoch) {}
+
+    /** {@code outputs} has one element for each item. */
+    @Tag(41)
+    record OutputResult(long lookupId, List<CorrectedOutput> outputs) implements FromGroup {}
+
+    /**
+     * The output of one command.
+     *
+     * @param output null if the history has no revision of the command
+     * @param mayHaveExpired the history may have had one
+     */
+    record CorrectedOutput(@Nullable RecordedOutput output, boolean mayHaveExpired) {}
 
     /**
      * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after
@@ -250,7 +374,12 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param memberIds sorted
      */
     @Tag(19)
-    record RecentMembers(int epoch, long fromMillis, long[] memberIds) implements FromGroup {}
+    record RecentMembers(int epoch, long fromMillis, long[] memberIds, boolean isReplay) implements FromGroup {
+        /** Creates the members of a removal. */
+        public RecentMembers(int epoch, long fromMillis, long[] memberIds) {
+            this(epoch, fromMillis, memberIds, false);
+        }
+    }
 
     /** Stamps order only the directives with equally many {@code changes}, since each group has its own terms. */
     record ShardLayout(List<LayoutChange> changes, @Nullable KeyDrain drain) {
@@ -309,19 +438,4 @@ public sealed interface StreamMessage extends ShardMessage {
 
     @Tag(31)
     record SenderResult(int requesterId, int layoutVersion, List<EndedRequest> requests) implements PolicyReply {}
-
-    /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
-    @Tag(26)
-    record FetchCandidates(long fetchId, long policyVersion, int shardEpoch, long position, ServiceTraits traits)
-            implements PolicyRequest {}
-
-    @Tag(27)
-    record CandidatePage(long fetchId, List<Candidate> candidates) implements PolicyReply {}
-
-    /** Asks for the writes to {@code keys}, at least up to {@code position}, that survive in {@code epoch}. */
-    @Tag(28)
-    record KeyWritesLookup(long lookupId, int epoch, long position, List<String> keys) implements PolicyRequest {}
-
-    @Tag(29)
-    record KeyWritesResult(long lookupId, List<List<FieldWrites>> writesByKey) implements PolicyReply {}
 }

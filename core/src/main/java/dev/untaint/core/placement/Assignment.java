@@ -16,6 +16,11 @@ public record Assignment(int shardId, int ownerId, long writerEpoch, int targetI
         return new Assignment(shardId, Member.NONE, 0, shardId, Member.NONE);
     }
 
+    /** Orders equally good standbys. Each service has its own rotation, so a lost host's shards go to many hosts. */
+    public static int rankStandby(String service, int memberCount, int ownerId, int nodeId) {
+        return Math.floorMod(nodeId - ownerId - 1 - Math.floorMod(service.hashCode(), memberCount - 1), memberCount);
+    }
+
     public IntStream streamNodeIds() {
         return IntStream.of(ownerId, targetId, standbyId)
                 .filter(nodeId -> nodeId != Member.NONE)

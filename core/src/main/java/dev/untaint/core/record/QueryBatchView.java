@@ -81,6 +81,15 @@ public final class QueryBatchView {
         return opLists.get(opListIndexes[index]).ops;
     }
 
+    /** Reads with the same result have equal operations. It is less than {@link #getOpListCount}. */
+    public int getOpListIndex(int index) {
+        return opListIndexes[index];
+    }
+
+    public int getOpListCount() {
+        return opLists.size();
+    }
+
     public QueryRead decodeRead(int index) {
         String principal = seekTo(principalPositions[index]).readString();
         String key = seekTo(keyPositions[index]).readString();

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * What a resubmitted request, its calls and its descendants know of the undone request that they replace. "The
- * original" includes its descendants.
+ * original" includes its descendants. Only data of schema version 3 has resubmitted requests.
  *
  * @param epoch the repair that undid the original; at least 1
  * @param requestId the resubmitted request
@@ -31,6 +31,19 @@ public record Rerun(
         @Since(4) List<Long> earlierIds,
         @Since(4) List<Long> descendantIds,
         @Since(4) List<Long> emitSites) {
+    /**
+     * Creates the value for a child request that a replay sends after its commit. It replaces nothing, and says only
+     * that its sender knows it as {@code sentId}.
+     */
+    public static Rerun createRedelivery(int epoch, long sentId, long requestId) {
+        return new Rerun(epoch, sentId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of());
+    }
+
+    /** Returns whether this is a result of {@link #createRedelivery}. No resubmitted request is its own sender. */
+    public boolean isRedelivery() {
+        return senderId == requestId;
+    }
+
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -39,40 +52,6 @@ public record Rerun(
 
     /** {@code typeDigest} covers the service and the effect type. */
     public record PriorEffect(long typeDigest, long payloadDigest, EffectStatus status) {}
-
-    /** Returns 0 if the original has no position for {@code term}. */
-    public long findPosition(long term) {
-        for (PriorPosition prior : positions) {
-            if (prior.term == term) {
-                return prior.position;
-            }
-        }
-        return 0;
-    }
-
-    /** Returns a copy with the ids that the shard has assigned. */
-    public Rerun withIds(long newSenderId, long newRequestId) {
-        return createCopy(newSenderId, newRequestId, emitSites);
-    }
-
-    /** Returns the copy for descendants that may have no original, so that all their effects count as new. */
-    public Rerun withoutEmitSites() {
-        return createCopy(senderId, requestId, List.of());
-    }
-
-    private Rerun createCopy(long newSenderId, long newRequestId, List<Long> newEmitSites) {
-        return new Rerun(
-                epoch,
-                originalId,
-                newRequestId,
-                originalMillis,
-                positions,
-                effects,
-                newSenderId,
-                earlierIds,
-                descendantIds,
-                newEmitSites);
-    }
 
     /** See {@link RequestInfo#listReplacedIds}. */
     List<Long> listReplacedIds(long id) {

@@ -7,11 +7,6 @@ package dev.untaint.core.record;
  */
 public record ResubmissionProgress(
         int epoch, long obsoletePosition, long started, long completed, long failed, long skipped) {
-    public static ResubmissionProgress createEmpty(int epoch) {
-        return new ResubmissionProgress(epoch, 0, 0, 0, 0, 0);
-    }
-
-    public long getRunningCount() {
-        return started - completed - failed;
-    }
+    /** The result of a resubmission that an upgrade has interrupted. */
+    public static final ResubmissionProgress UNKNOWN = new ResubmissionProgress(0, 0, 0, 0, 0, 0);
 }

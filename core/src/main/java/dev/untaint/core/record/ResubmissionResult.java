@@ -2,7 +2,7 @@ package dev.untaint.core.record;
 
 import dev.untaint.core.codec.Tag;
 
-/** What a resubmission did with one undone request. */
+/** What a resubmission of schema version 3 did with one undone request. */
 public sealed interface ResubmissionResult {
     long originalId();
 
@@ -42,11 +42,6 @@ public sealed interface ResubmissionResult {
         DESCENDANT_MARKED,
         ORDER_CONFLICT,
         DEPENDENCY_SKIPPED,
-        DEPENDENCY_PENDING;
-
-        /** Returns whether the request is expected to run when the resubmission is repeated later. */
-        public boolean isTemporary() {
-            return this == PRINCIPAL_CONTAINED || this == DEPENDENCY_PENDING;
-        }
+        DEPENDENCY_PENDING
     }
 }

@@ -1,5 +1,7 @@
 package dev.untaint.core.record;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,20 @@ public record StepDetails(
     /** The details of a step of format version 1. */
     public static final StepDetails NONE = new StepDetails(0, null, List.of(), true, null, null, List.of(), null, null);
 
+    /** Returns the ids of the emits that create no effect. */
+    public LongSet collectWithheldIds() {
+        return pairedEmits.isEmpty()
+                ? LongSet.of()
+                : LongOpenHashSet.toSet(
+                        pairedEmits.stream().filter(PairedEmit::withheld).mapToLong(PairedEmit::effectId));
+    }
+
     /**
      * An emit that corresponds to an effect of an undone request.
      *
      * @param outputIndex the number of the step's earlier sends and emits
-     * @param withheld the ops lack the emit, and the handler got {@code effectId}
+     * @param withheld the emit creates no effect, and the handler got {@code effectId}. Its op has that id, except in a
+     *     resubmitted request, whose ops lack it.
      */
     public record PairedEmit(int outputIndex, long effectId, boolean withheld, boolean samePayload) {}
 }

@@ -7,6 +7,7 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of {@link StepDetails}. A flag announces each part in brackets. Digests have a fixed length.
@@ -16,7 +17,7 @@ import java.util.List;
  *               [paired emits], [keyed run], [resume point]
  * suspension:   4 * reply count + kind, digest (4 bytes), reply...
  * reply:        2 * length + 1 if it is a failure, [outcome], body
- * keyed run:    the step's request id - the run's, the run's request id - the first one
+ * keyed run:    the step's request id - the run's, the run's request id - the first one, [that id - the root run's]
  * resume point: 8 * record index + 4 if it may have outputs + the owner's tag, owner, call count,
  *               then suspension digest (4 bytes) and observed fields, or padding in the last step
  * </pre>
@@ -32,6 +33,7 @@ final class StepDetailsCodec {
     private static final int FAILED = 1 << 7;
     private static final int INCOMPLETE = 1 << 8;
     private static final int HAS_PAIRED_EMITS = 1 << 9;
+    private static final int HAS_ROOT_RUN = 1 << 10;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -80,6 +82,9 @@ final class StepDetailsCodec {
         if (run != null) {
             writer.writeSigned(requestId - run.requestId());
             writer.writeSigned(run.requestId() - run.firstRequestId());
+            if (hasRootRun(run)) {
+                writer.writeSigned(run.requestId() - run.rootRunId());
+            }
         }
         if (details.resumePoint() != null) {
             writeResumePoint(writer, details.resumePoint(), details.callOutcome() != null);
@@ -88,7 +93,7 @@ final class StepDetailsCodec {
 
     static StepDetails read(ByteReader reader, long requestId) {
         long flags = reader.readUnsigned();
-        if (flags < 0 || flags >= HAS_PAIRED_EMITS << 1) {
+        if (flags < 0 || flags >= HAS_ROOT_RUN << 1) {
             throw new MalformedDataException("a step has the unknown flags " + flags);
         }
         int stepIndex = (flags & HAS_INDEX) == 0 ? 0 : (int) reader.readUnsigned();
@@ -109,7 +114,7 @@ final class StepDetailsCodec {
                 outcome,
                 (flags & HAS_OUTPUT) == 0 ? null : reader.readBytes(),
                 (flags & HAS_PAIRED_EMITS) == 0 ? List.of() : PAIRED_EMITS_CODEC.read(reader),
-                (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId),
+                (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId, flags),
                 (flags & HAS_RESUME_POINT) == 0 ? null : readResumePoint(reader, outcome != null));
     }
 
@@ -123,6 +128,7 @@ final class StepDetailsCodec {
                 | (details.incomplete() ? INCOMPLETE : 0)
                 | (details.pairedEmits().isEmpty() ? 0 : HAS_PAIRED_EMITS)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
+                | (hasRootRun(details.keyedRun()) ? HAS_ROOT_RUN : 0)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT);
     }
 
@@ -154,9 +160,14 @@ final class StepDetailsCodec {
         return new Suspension(KINDS[(int) header & 3], digest, replies);
     }
 
-    private static KeyedRun readKeyedRun(ByteReader reader, long requestId) {
+    private static boolean hasRootRun(@Nullable KeyedRun run) {
+        return run != null && run.rootRunId() != run.requestId();
+    }
+
+    private static KeyedRun readKeyedRun(ByteReader reader, long requestId, long flags) {
         long runId = requestId - reader.readSigned();
-        return new KeyedRun(runId - reader.readSigned(), runId);
+        long firstRunId = runId - reader.readSigned();
+        return new KeyedRun(firstRunId, runId, (flags & HAS_ROOT_RUN) == 0 ? runId : runId - reader.readSigned());
     }
 
     private static void writeResumePoint(ByteWriter writer, ResumePoint point, boolean last) {

@@ -1,6 +1,8 @@
 package dev.untaint.core.record;
 
+import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ public sealed interface StreamRecord {
             long timestamp,
             StepDetails details)
             implements StreamRecord {
+        /** The handler of a step that {@link #isEffectResult sends an effect's result}. */
+        public static final String EFFECT_RESULT_HANDLER = "untaint:result";
+
         /** Creates a step of format version 1, which has no timestamp and no details. */
         public Step(
                 RequestInfo request,
@@ -65,6 +70,11 @@ public sealed interface StreamRecord {
                     outcome,
                     Timestamps.NONE,
                     StepDetails.NONE);
+        }
+
+        /** Returns whether the step is part of no call: its path is an effect's id, and it only sends the result. */
+        public boolean isEffectResult() {
+            return callPath.startsWith("e") && handler.equals(EFFECT_RESULT_HANDLER);
         }
     }
 
@@ -192,6 +202,82 @@ public sealed interface StreamRecord {
     /** A child request, or a command with an idempotency key, has ended without all its steps. */
     @Tag(56)
     record RequestInterrupted(ChildSummary request, String reason) implements StreamRecord {}
+
+    /** A record that changes which emits account for effects. Its pairings may have different keys. */
+    sealed interface PairingRecord extends StreamRecord {
+        int epoch();
+
+        List<EffectPairing> pairings();
+
+        PairingRecord withPairings(List<EffectPairing> others);
+    }
+
+    /** Pairings that a repair has made. */
+    @Tag(60)
+    record EffectsPaired(int epoch, List<EffectPairing> pairings) implements RepairRecord, PairingRecord {
+        @Override
+        public PairingRecord withPairings(List<EffectPairing> others) {
+            return new EffectsPaired(epoch, others);
+        }
+    }
+
+    /** Pairings that the new run of an aborted request, or a release, has made after the repair of {@code epoch}. */
+    @Tag(61)
+    record EffectsPairedLate(int epoch, List<EffectPairing> pairings) implements PairingRecord {
+        @Override
+        public PairingRecord withPairings(List<EffectPairing> others) {
+            return new EffectsPairedLate(epoch, others);
+        }
+    }
+
+    /** A released effect enters the outbox, or one that is there gets another payload or request. */
+    @Tag(62)
+    record EffectQueued(String key, RequestInfo request, Op.Emit emit) implements StreamRecord {}
+
+    /** Keeps a result, for a repair that pairs its effect with another request. */
+    @Tag(63)
+    record EffectResultSaved(EffectResult result) implements StreamRecord {}
+
+    /** Stands for a cancellation or a compensation in the stream of a new shard. The source's reports keep the row. */
+    @Tag(64)
+    record EffectReversed(long effectId) implements StreamRecord {}
+
+    /** A record of the replay engine about one key. See {@code RevisionLog}. */
+    sealed interface ReplayRecord extends StreamRecord {
+        int epoch();
+
+        String key();
+    }
+
+    /**
+     * A run of the replay engine has changed its result for a key. That counts only if the run commits.
+     *
+     * @param shardId the shard that has appended the record
+     * @param revision an encoded {@code KeyRevision}
+     */
+    @Tag(70)
+    record Revised(int epoch, Stamp runId, int shardId, String key, byte[] revision) implements ReplayRecord {
+        public static final Codec<List<Revised>> CHUNK_CODEC = Codecs.createListCodec(Codecs.get(Revised.class));
+    }
+
+    /**
+     * A child request of the corrected history enters the outbox, under a new id.
+     *
+     * @param key the key whose revision has the delivery
+     * @param sender its {@link Rerun} has the child's id in the corrected history
+     */
+    @Tag(71)
+    record SendAdded(
+            int epoch,
+            String key,
+            RequestInfo sender,
+            Op.Send send,
+            @Nullable KeyedRun keyedRun) implements ReplayRecord {
+        /** Returns the id that the sender has got from its {@code send}. */
+        public long getSentId() {
+            return sender.createChild(send.childId()).getSentId();
+        }
+    }
 
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param firstOffset at most the offset of the first write of a member in this group's history
  * @param endOffset the end of the history that was traced. No step between this and the activation exists.
  * @param bases null if an earlier release saved the closure
+ * @param pins all that are in force, including those of earlier repairs
+ * @param engineRun null if the tracer computed the closure. Otherwise the batches may also have requests that the
+ *     repair has {@link MemberBatch#RESTORED}.
  */
 public record Closure(
         long repairId,
@@ -20,7 +23,24 @@ public record Closure(
         List<MemberBatch> batches,
         long firstOffset,
         long endOffset,
-        @Since(4) @Nullable FoldBases bases) {
+        @Since(4) @Nullable FoldBases bases,
+        @Since(4) List<Pin> pins,
+        @Since(4) @Nullable EngineRun engineRun) {
+    /** The result of {@link #findCause} for a request that no batch has. */
+    public static final long NO_CAUSE = -1;
+
+    /** Creates a tracer's closure without pins. */
+    public Closure(
+            long repairId,
+            int epoch,
+            Selector selector,
+            List<MemberBatch> batches,
+            long firstOffset,
+            long endOffset,
+            @Nullable FoldBases bases) {
+        this(repairId, epoch, selector, batches, firstOffset, endOffset, bases, List.of(), null);
+    }
+
     /** Creates a closure without bases. */
     public Closure(
             long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
@@ -29,7 +49,15 @@ public record Closure(
 
     public Closure withContent(List<MemberBatch> otherBatches, long otherFirstOffset, long otherEndOffset) {
         return new Closure(
-                repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset, bases);
+                repairId,
+                epoch,
+                selector,
+                List.copyOf(otherBatches),
+                otherFirstOffset,
+                otherEndOffset,
+                bases,
+                pins,
+                engineRun);
     }
 
     public FoldBases getBases() {
@@ -37,7 +65,28 @@ public record Closure(
     }
 
     public Closure withBases(FoldBases otherBases) {
-        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases);
+        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, pins, engineRun);
+    }
+
+    /** Returns this closure with nothing but its members in its batches. */
+    public Closure withoutRestored() {
+        return engineRun == null
+                ? this
+                : withContent(
+                        batches.stream()
+                                .map(batch -> batch.filter(index -> batch.getCause(index) != MemberBatch.RESTORED))
+                                .filter(batch -> batch.size() > 0)
+                                .toList(),
+                        firstOffset,
+                        endOffset);
+    }
+
+    public boolean isReplay() {
+        return engineRun != null && engineRun.kind().replays();
+    }
+
+    public Closure withEngineRun(@Nullable EngineRun otherRun) {
+        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, bases, pins, otherRun);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */
@@ -51,12 +100,30 @@ public record Closure(
 
     /** Searches every batch, so bulk users build a hash set instead. */
     public boolean contains(long requestId) {
+        long cause = findCause(requestId);
+        return cause != NO_CAUSE && cause != MemberBatch.RESTORED;
+    }
+
+    /** Returns the request's cause in its {@link MemberBatch}, or {@link #NO_CAUSE}. */
+    public long findCause(long requestId) {
         for (MemberBatch batch : batches) {
-            if (batch.indexOf(requestId) >= 0) {
-                return true;
+            int index = batch.indexOf(requestId);
+            if (index >= 0) {
+                return batch.getCause(index);
             }
         }
-        return false;
+        return NO_CAUSE;
+    }
+
+    /** Returns the one of {@code closures}, which may have any order, by which a request is removed now, or null. */
+    public static @Nullable Closure findRemoval(List<Closure> closures, long requestId) {
+        Closure newest = null;
+        for (Closure closure : closures.reversed()) {
+            if ((newest == null || closure.epoch > newest.epoch) && closure.findCause(requestId) != NO_CAUSE) {
+                newest = closure;
+            }
+        }
+        return newest != null && newest.contains(requestId) ? newest : null;
     }
 
     /**

@@ -13,11 +13,13 @@ import dev.untaint.core.record.Rerun;
 public record Containment(long id, String principal, long fromMillis, long createdMillis, String obsoleteProblem) {
     /** Returns whether the principal sent {@code request}, or its original, at {@code fromMillis} or later. */
     public boolean covers(RequestInfo request) {
-        return principal.equals(request.principal()) && Ids.getTimeMillis(getOriginalId(request)) >= fromMillis;
+        return principal.equals(request.principal())
+                && Ids.getTimeMillis(getOriginalId(request)) >= fromMillis
+                && !request.isReconciler();
     }
 
     static long getOriginalId(RequestInfo request) {
-        Rerun rerun = request.rerun();
+        Rerun rerun = request.findResubmission();
         return rerun == null ? request.id() : rerun.originalId();
     }
 }

@@ -16,16 +16,16 @@ import java.util.function.Consumer;
  *
  * <pre>
  * one zstd frame of: format version, then for each effect:
- *                    request id - the previous request id, effect id - request id, type, payload
+ *                    request id - the previous request id, effect id - request id, type, payload, key (since version 2)
  * </pre>
  */
 public final class EffectBatch {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int COMPRESSION_LEVEL = 1;
     private static final int FULL_BYTES = 32 << 10;
     private static final int MAX_DECODED_BYTES = 64 << 10;
 
-    /** With up to 3 bytes per character of the type, an effect of this size never exceeds the decoded limit. */
+    /** With up to 3 bytes per character of the type and the key, this size never exceeds the decoded limit. */
     private static final int MAX_EFFECT_SIZE = 8 << 10;
 
     private final ByteWriter writer = new ByteWriter();
@@ -33,7 +33,7 @@ public final class EffectBatch {
 
     /** Returns whether {@code effect} is small enough for a batch. */
     public static boolean accepts(MemberEffect effect) {
-        return effect.type().length() + effect.payload().length <= MAX_EFFECT_SIZE;
+        return effect.type().length() + effect.key().length() + effect.payload().length <= MAX_EFFECT_SIZE;
     }
 
     /** Passes each status that {@code record} holds to {@code action}. Most types of record hold none. */
@@ -49,14 +49,19 @@ public final class EffectBatch {
     public static void forEachEffect(byte[] batch, Consumer<MemberEffect> action) {
         ByteReader reader = new ByteReader(decompress(batch));
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new MalformedDataException("effect batch has format version " + version);
         }
         long requestId = 0;
         while (reader.hasRemaining()) {
             requestId += reader.readSigned();
             long effectId = requestId + reader.readSigned();
-            action.accept(new MemberEffect(effectId, requestId, reader.readString(), reader.readBytes()));
+            action.accept(new MemberEffect(
+                    effectId,
+                    requestId,
+                    reader.readString(),
+                    reader.readBytes(),
+                    version == 1 ? "" : reader.readString()));
         }
     }
 
@@ -78,6 +83,7 @@ public final class EffectBatch {
         writer.writeSigned(effect.effectId() - effect.requestId());
         writer.writeString(effect.type());
         writer.writeBytes(effect.payload());
+        writer.writeString(effect.key());
         previousRequestId = effect.requestId();
     }
 

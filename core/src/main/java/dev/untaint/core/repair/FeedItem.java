@@ -4,9 +4,15 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One change to what a shard must do when a repair commits. A shard applies the items of a feed in order. */
 public sealed interface FeedItem {
@@ -52,13 +58,120 @@ public sealed interface FeedItem {
     @Tag(2)
     record Withdrawal(String key, String field) implements FeedItem {}
 
-    /** An effect that a member emitted on this shard, whatever became of it. A feed has it once. */
+    /** Concerns the effects of one key. */
+    sealed interface EffectItem extends FeedItem {
+        String key();
+    }
+
+    /** An effect that a member emitted on {@code key}, whatever became of it. A feed has it once. */
     @Tag(3)
-    record MemberEffect(long effectId, long requestId, String type, byte[] payload) implements FeedItem {
+    record MemberEffect(long effectId, long requestId, String type, byte[] payload, String key) implements EffectItem {
+        /** Creates an effect whose key is not known. */
+        public MemberEffect(long effectId, long requestId, String type, byte[] payload) {
+            this(effectId, requestId, type, payload, "");
+        }
+
         public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
             return new StreamRecord.EffectResolved(epoch, effectId, requestId, type, payload, status);
         }
     }
+
+    /**
+     * The emits of a call that the repair removes, restores or runs again. It replaces an earlier item of that call.
+     *
+     * @param callId identifies the call within its request, across repairs. That of a call with an original is its
+     * path.
+     * @param originals the emits of the call's live execution, even if an earlier repair has removed or changed them
+     * @param emits those of the corrected history, in program order
+     * @param isRemoved the corrected history has no step of the request
+     * @param abortedRunId the {@code KeyedRun.firstRequestId} of the new run, if the cutover has aborted the request or
+     *     an ancestor, and that is delivered again; otherwise 0
+     */
+    @Tag(10)
+    record CallEmits(
+            String key,
+            RequestInfo request,
+            String callId,
+            List<Op.Emit> originals,
+            List<CorrectedEmit> emits,
+            boolean isRemoved,
+            long abortedRunId)
+            implements EffectItem {}
+
+    /** The repair no longer changes the call of an earlier {@link CallEmits}. */
+    @Tag(11)
+    record CallEmitsWithdrawal(String key, long requestId, String callId) implements EffectItem {}
+
+    /**
+     * An emit of the corrected history.
+     *
+     * @param dueMillis the time of its step plus its delay
+     * @param timestamp that of its step
+     * @param tieOrder orders the steps of a key that have one timestamp, as an unsigned byte string
+     */
+    record CorrectedEmit(String type, byte[] payload, long dueMillis, long timestamp, byte[] tieOrder) {}
+
+    /** Changes the child requests that the shard sends after the commit. */
+    sealed interface DeliveryChange extends FeedItem {}
+
+    /**
+     * A child request that the corrected history sends, and that has yet to run. It replaces an item with its {@link
+     * #getItemId}.
+     *
+     * @param key the key whose revision has the delivery
+     * @param sender the request whose revision has the delivery: the child's sender, or the aborted child itself
+     * @param send has the child's id in the corrected history. Its delay is not used.
+     * @param keyedRun that of the sender
+     * @param abortedRunId the {@link CallEmits#abortedRunId} of a run of this child that a cutover has aborted, else 0
+     */
+    @Tag(4)
+    record Delivery(
+            String key,
+            RequestInfo sender,
+            Op.Send send,
+            long dueMillis,
+            @Nullable KeyedRun keyedRun,
+            long abortedRunId)
+            implements DeliveryChange {
+        /**
+         * Returns the child's id, negated for a self-delivery. The engine withdraws a self-delivery once it finds the
+         * sender, and that withdrawal may follow the sender's delivery in the same feed.
+         */
+        public long getItemId() {
+            return isSelfDelivery() ? -send.childId() : send.childId();
+        }
+
+        private boolean isSelfDelivery() {
+            return sender.getSentId() == send.childId();
+        }
+
+        public StreamRecord.SendAdded createRecord(int epoch, long newId) {
+            return new StreamRecord.SendAdded(
+                    epoch,
+                    key,
+                    new RequestInfo(
+                            isSelfDelivery() ? sender.parentId() : sender.id(),
+                            isSelfDelivery() ? Ids.NONE : sender.parentId(),
+                            sender.principal(),
+                            sender.traceId(),
+                            Rerun.createRedelivery(epoch, send.childId(), newId)),
+                    new Op.Send(
+                            newId,
+                            send.service(),
+                            send.key(),
+                            send.handler(),
+                            send.input(),
+                            Math.max(0, dueMillis - Ids.getTimeMillis(newId))),
+                    abortedRunId == Ids.NONE
+                            ? keyedRun
+                            : new KeyedRun(
+                                    abortedRunId, newId, keyedRun == null ? abortedRunId : keyedRun.rootRunId()));
+        }
+    }
+
+    /** Withdraws the earlier {@link Delivery} whose {@link Delivery#getItemId} is {@code childId}. */
+    @Tag(5)
+    record DeliveryWithdrawal(long childId) implements DeliveryChange {}
 
     record OperationCall(String operation, Value argument) {}
 }

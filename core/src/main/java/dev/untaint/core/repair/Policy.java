@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * saves it in its own log, so it stays in force without the coordinator.
  *
  * @param version increases with each change
- * @param resubmission the one that is running
+ * @param resubmission only in data of schema version 3; no node acts on it
  */
 public record Policy(
         long version,

@@ -33,6 +33,9 @@ public record Selector(
         @Since(4) long @Nullable [] excludedIds,
         @Since(4) @Nullable Inclusion include,
         @Since(4) long defaultFromMillis) {
+    /** Matches no request. */
+    public static final Selector NONE = new Selector(null, 0, 0, new long[0], null);
+
     public Selector(
             @Nullable String principal,
             long fromMillis,
@@ -62,15 +65,7 @@ public record Selector(
     }
 
     public boolean includes(RequestInfo request) {
-        return include != null && include.matches(request, defaultFromMillis);
-    }
-
-    /** Returns whether nothing but its own id selects {@code request}, which must match. */
-    public boolean matchesOnlyByOwnId(RequestInfo request) {
-        return (include == null || !include.matchesIndirectly(request, defaultFromMillis))
-                && (!matchesTerms(request)
-                        || (requestIds != null
-                                && request.listReplacedIds().stream().noneMatch(this::matchesId)));
+        return include != null && include.matches(request, defaultFromMillis) && !request.isReconciler();
     }
 
     /** Returns the time after which no command is marked. */
@@ -102,10 +97,11 @@ public record Selector(
     /** Evaluates all components but {@code include}. */
     public boolean matchesTerms(RequestInfo request) {
         if ((principal != null && !principal.equals(request.principal()))
+                || request.isReconciler()
                 || (traceIds != null && Collections.binarySearch(traceIds, request.traceId()) < 0)) {
             return false;
         }
-        Rerun rerun = request.rerun();
+        Rerun rerun = request.findResubmission();
         if (rerun == null) {
             return matchesId(request.id());
         }

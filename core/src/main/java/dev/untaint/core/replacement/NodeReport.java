@@ -9,8 +9,14 @@ import java.util.List;
  *
  * @param isReady for a log node, that its replicas have caught up and have a leader
  * @param unreachableNames the nodes that did not respond to its own last probes
+ * @param lastUseMillis when a shard last appended to the log on its disk, or 0
  */
 public record NodeReport(
-        String clusterId, String name, boolean isReady, List<String> unreachableNames, ReplacementTable table) {
+        String clusterId,
+        String name,
+        boolean isReady,
+        List<String> unreachableNames,
+        ReplacementTable table,
+        long lastUseMillis) {
     public static final Codec<NodeReport> CODEC = Codecs.get(NodeReport.class);
 }

@@ -79,11 +79,8 @@ public final class GroupHistory {
 
     /** Returns the id of the committed repair that has undone a request, or {@link #NO_REPAIR}. */
     public long findUndoingRepairId(long requestId) {
-        return closures.stream()
-                .filter(closure -> closure.contains(requestId))
-                .mapToLong(Closure::repairId)
-                .findFirst()
-                .orElse(NO_REPAIR);
+        Closure removal = Closure.findRemoval(closures, requestId);
+        return removal == null ? NO_REPAIR : removal.repairId();
     }
 
     /** Visits the requests that match, each at least once, and once with its root call if that is in this group. */
@@ -128,6 +125,11 @@ public final class GroupHistory {
 
     Topology getTopology() {
         return topology;
+    }
+
+    /** Returns those of the committed repairs, in epoch order. */
+    public List<Closure> getClosures() {
+        return closures;
     }
 
     public History getHistory() {

@@ -34,6 +34,7 @@ public final class SelectorResolver {
     /** A default start leaves this fraction of the retention for the repair's creation and for running requests. */
     private static final int MARGIN_DIVISOR = 50;
 
+    private static final long MIN_MARGIN_MILLIS = 1_000;
     private static final long MAX_MARGIN_MILLIS = 60_000;
 
     private final RequestSource source;
@@ -46,7 +47,8 @@ public final class SelectorResolver {
         this.source = source;
         finder = new RequestFinder(source);
         retainedFromMillis = Math.max(0, nowMillis - retentionMillis);
-        marginMillis = Math.min(retentionMillis / MARGIN_DIVISOR, MAX_MARGIN_MILLIS);
+        marginMillis = Math.clamp(
+                retentionMillis / MARGIN_DIVISOR, Math.min(MIN_MARGIN_MILLIS, retentionMillis / 4), MAX_MARGIN_MILLIS);
     }
 
     /** Returns what the administrator must be told of a selector that {@link #createSelector} has given a start. */

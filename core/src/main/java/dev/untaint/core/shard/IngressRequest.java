@@ -1,6 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Limits;
@@ -26,6 +27,9 @@ public record IngressRequest(
         limits.checkName("handler name", handler);
         limits.checkInput("input", input);
         limits.checkName("principal", principal);
+        if (principal.equals(RequestInfo.RECONCILER_PRINCIPAL)) {
+            throw new StepException(Outcome.INVALID_REQUEST, "the principal " + principal + " is reserved");
+        }
         if (idempotencyKey != null && limits.checkName("Idempotency-Key", idempotencyKey) == 0) {
             throw new StepException(Outcome.INVALID_REQUEST, "Idempotency-Key must not be empty");
         }

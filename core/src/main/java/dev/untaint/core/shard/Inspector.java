@@ -48,7 +48,10 @@ final class Inspector {
 
     void onInspect(int senderNodeId, Inspect question) {
         long now = context.getMonotonicMillis();
-        if (!NodeIds.isLogNode(senderNodeId) || !session.isServing(now) || activeCount >= MAX_ACTIVE_INSPECTIONS) {
+        if (!NodeIds.isLogNode(senderNodeId)
+                || !session.isServing(now)
+                || (!question.keys().isEmpty() && !session.hasAllFields())
+                || activeCount >= MAX_ACTIVE_INSPECTIONS) {
             return;
         }
         activeCount++;
@@ -145,7 +148,8 @@ final class Inspector {
                                 context.code.hasRules(),
                                 counters,
                                 keys,
-                                effects));
+                                effects,
+                                question.flush() ? context.code.listResubmittableHandlers() : List.of()));
     }
 
     private EffectState getEffectState(EffectPreview effect) {

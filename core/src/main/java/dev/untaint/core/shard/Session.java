@@ -4,12 +4,15 @@ import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.replay.executor.ReplayExecutor;
 import dev.untaint.core.shard.call.CallComponents;
+import dev.untaint.core.shard.call.OutgoingCalls;
 import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.repair.FeedStore;
 import dev.untaint.core.shard.repair.RepairFollower;
+import dev.untaint.core.shard.repair.TaskRunner;
 import dev.untaint.core.shard.stream.IdGenerator;
 import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.Recovery;
@@ -44,6 +47,7 @@ final class Session extends SessionScope {
     final CallComponents calls;
     final Ingress ingress;
     final Inspector inspector;
+    final TaskRunner tasks;
     private long notBeforeMillis;
     private long lastServingMillis;
     private long deadlineCheckMillis;
@@ -60,11 +64,17 @@ final class Session extends SessionScope {
         recovery = new Recovery(this, context);
         cache = new KeyCache(context, storeWriter);
         outbox = new Outbox(this, context, upcalls);
-        effects = new Effects(this, context, upcalls);
+        effects = new Effects(this, context, upcalls, outbox);
         repair = new RepairFollower(this, context, upcalls, feedStore, cache, outbox, effects);
         calls = new CallComponents(this, context, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
         inspector = new Inspector(this, context);
+        var executor = new ReplayExecutor(
+                context.code,
+                context.options.limits(),
+                target -> OutgoingCalls.findOwner(
+                        context, target.service(), target.key(), target.handler(), target.input()));
+        tasks = new TaskRunner(this, context, executor::execute);
     }
 
     /** {@code idFloorMillis} is the latest time that an id of another process may have. */
@@ -97,7 +107,8 @@ final class Session extends SessionScope {
 
     @Override
     protected void onRecovered(RecoveredState state) {
-        Runnable restoreEffects = () -> effects.restore(() -> finishRecovery(state));
+        Runnable restoreEffects =
+                () -> effects.restore(() -> calls.reconciliations.restore(() -> finishRecovery(state)));
         outbox.restore(
                 state,
                 () -> calls.inbox.markers.restore(state, () -> outbox.interruptedChildren.restore(restoreEffects)));
@@ -113,6 +124,21 @@ final class Session extends SessionScope {
     @Override
     public boolean isRecovered() {
         return recovered;
+    }
+
+    @Override
+    public boolean hasAllFields() {
+        return recovery.hasAllFields();
+    }
+
+    @Override
+    public boolean loadKey(String key) {
+        return recovery.loadKey(key);
+    }
+
+    @Override
+    protected void onKeysLoaded() {
+        calls.admission.retryParkedCalls();
     }
 
     @Override

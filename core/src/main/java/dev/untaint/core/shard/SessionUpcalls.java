@@ -1,8 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
@@ -32,8 +31,23 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public boolean isMemberEffect(long effectId) {
-        return session.repair.isMemberEffect(effectId);
+    public boolean isAwaitingRepair(long effectId, String key) {
+        return session.repair.isAwaitingRepair(effectId, key);
+    }
+
+    @Override
+    public int getEpoch() {
+        return session.repair.getEpoch();
+    }
+
+    @Override
+    public void addReconciliation(EffectPairing pairing) {
+        session.calls.reconciliations.add(pairing);
+    }
+
+    @Override
+    public int getDueReconciliationCount() {
+        return session.calls.reconciliations.getRepairDueCount();
     }
 
     @Override
@@ -57,13 +71,13 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome) {
-        session.calls.policy.resubmitter.onEnded(request, send, outcome);
+    public boolean hasCommandSteps() {
+        return session.calls.admission.hasCommandSteps();
     }
 
     @Override
-    public boolean hasCommandSteps() {
-        return session.calls.admission.hasCommandSteps();
+    public boolean hasBlockingStep(long maxStartMillis) {
+        return session.calls.admission.hasBlockingStep(maxStartMillis);
     }
 
     @Override
@@ -124,5 +138,15 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     @Override
     public long getRecoveredPageCount() {
         return session.recovery.getPageCount();
+    }
+
+    @Override
+    public void onReplayDirective(StreamMessage.ReplayDirective directive) {
+        session.calls.replayGate.onDirective(directive);
+    }
+
+    @Override
+    public StreamMessage.ReplayStatus createReplayStatus() {
+        return session.calls.replayGate.createStatus();
     }
 }

@@ -1,7 +1,5 @@
 package dev.untaint.core.step;
 
-import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StepDetails;
@@ -10,7 +8,6 @@ import dev.untaint.core.record.Value;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a step that runs again the values and ids that its record has. It changes nothing. */
 public final class RecordedStep implements KeyView {
-    private static final Codec<Op> OP_CODEC = Codecs.get(Op.class);
-
     private final List<Op> ops;
 
     private final NavigableMap<String, Value> values = new TreeMap<>();
@@ -31,9 +26,9 @@ public final class RecordedStep implements KeyView {
 
     private int idCount;
 
-    /** {@code record} is null for a step without ops that has none, and otherwise has a resume point. */
-    public RecordedStep(StreamRecord.@Nullable Step record) {
-        ops = record == null ? List.of() : record.ops();
+    /** {@code observedFields} has the values that the step has read, and not written. */
+    public RecordedStep(List<Op> ops, List<ResumePoint.ObservedField> observedFields) {
+        this.ops = ops;
         for (Op op : ops) {
             switch (op) {
                 case Op.Write write -> values.putIfAbsent(write.field(), write.before());
@@ -43,12 +38,18 @@ public final class RecordedStep implements KeyView {
                 case Op.GetAll _, Op.AtLeast _ -> {}
             }
         }
+        observedFields.forEach(observed -> values.put(observed.field(), observed.value()));
+    }
+
+    /** {@code record} is null for a step without ops that has none, and otherwise has a resume point. */
+    public RecordedStep(StreamRecord.@Nullable Step record) {
+        this(record == null ? List.of() : record.ops(), List.of());
         StepDetails details = record == null ? StepDetails.NONE : record.details();
         ResumePoint point = details.resumePoint();
         if (point != null) {
             point.observedFields().forEach(observed -> values.put(observed.field(), observed.value()));
             for (StepDetails.PairedEmit paired : details.pairedEmits()) {
-                if (paired.withheld()) {
+                if (paired.withheld() && !ids.contains(paired.effectId())) {
                     ids.add(paired.outputIndex(), paired.effectId());
                     withheldIds.add(paired.effectId());
                 }
@@ -88,7 +89,10 @@ public final class RecordedStep implements KeyView {
     public int findMismatch(List<Op> actualOps) {
         int commonCount = Math.min(ops.size(), actualOps.size());
         for (int index = 0; index < commonCount; index++) {
-            if (!Arrays.equals(OP_CODEC.encode(ops.get(index)), OP_CODEC.encode(actualOps.get(index)))) {
+            Op op = ops.get(index);
+            if (op instanceof Op.Apply
+                    ? !op.equals(actualOps.get(index))
+                    : !OpComparison.isSameAction(op, actualOps.get(index))) {
                 return index;
             }
         }

@@ -107,6 +107,11 @@ public final class StepExecutor implements StepContext {
         return recordBytes;
     }
 
+    /** Counts a record that is appended together with the step against the limit of the further ops. */
+    public synchronized void addAttachedBytes(long byteCount) {
+        recordBytes += byteCount;
+    }
+
     /** Returns whether the step writes, sends or emits. */
     public synchronized boolean hasOutputs() {
         for (Op op : ops) {
@@ -212,7 +217,13 @@ public final class StepExecutor implements StepContext {
     public long send(String service, String childKey, String handler, byte[] input, long delayMillis) {
         return runCommandOp(() -> {
                     sink.checkSend(service, childKey, handler, input);
-                    Op.Send op = new Op.Send(createId(delayMillis), service, childKey, handler, input, delayMillis);
+                    Op.Send op = new Op.Send(
+                            checkId(sink.createChildId(service, childKey, handler, checkDelay(delayMillis))),
+                            service,
+                            childKey,
+                            handler,
+                            input,
+                            delayMillis);
                     return addOp(op, (long) service.length() + childKey.length() + handler.length() + input.length);
                 })
                 .childId();
@@ -222,8 +233,9 @@ public final class StepExecutor implements StepContext {
     public long emit(String type, byte[] payload, long delayMillis) {
         return runCommandOp(() -> {
             limits.checkInput("payload", payload);
+            checkDelay(delayMillis);
             Op.Emit op = countOp(
-                    new Op.Emit(createId(delayMillis), type, payload, delayMillis),
+                    sink.pairEmit(new Op.Emit(checkId(sink.createEffectId(type)), type, payload, delayMillis)),
                     (long) type.length() + payload.length);
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
@@ -277,9 +289,12 @@ public final class StepExecutor implements StepContext {
         }
     }
 
-    private long createId(long delayMillis) {
+    private static long checkDelay(long delayMillis) {
         Limits.check("delay", delayMillis, "max_delay_millis", Limits.MAX_DELAY_MILLIS);
-        long id = sink.createId();
+        return delayMillis;
+    }
+
+    private static long checkId(long id) {
         if (id == Ids.NONE) {
             throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
         }
@@ -302,7 +317,6 @@ public final class StepExecutor implements StepContext {
     }
 
     private Op addWrite(Op.Write write, long extraBytes) {
-        sink.checkWrite(write);
         Value after = write.after();
         // A repair can leave a value or a key beyond its limit. Only growth fails, so that a service can shrink them.
         if (after instanceof Value.Bytes(byte[] bytes)

@@ -11,6 +11,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * | IDEMPOTENCY_KEY   | digest (128 bits) | request id |                   key
  * | KEYED_EFFECT      | first run's id | key's hash | effect id | run's id |
  *                                                                          KeyedEffect that the run emitted or paired
- * | UNREVERSED_EFFECT | effect id |                                        key; until it is cancelled or compensated
+ * | UNREVERSED_EFFECT | effect id |                                        UnreversedEffect
  * </pre>
  */
 public final class JournalLayout {
@@ -39,6 +40,11 @@ public final class JournalLayout {
             Table.KEYED_EFFECT,
             Table.UNREVERSED_EFFECT);
     private static final Codec<String> KEY_CODEC = Codecs.get(String.class);
+
+    /** An entry that lasts until its effect is cancelled or compensated. */
+    public record UnreversedEffect(String key, long requestId, byte[] payload) {
+        public static final Codec<UnreversedEffect> CODEC = Codecs.get(UnreversedEffect.class);
+    }
 
     private JournalLayout() {}
 
@@ -79,6 +85,16 @@ public final class JournalLayout {
         return ByteBuffer.wrap(entryKey).getLong(entryKey.length - Long.BYTES);
     }
 
+    /** Returns the run id of a {@link Table#KEYED_EFFECT} entry that a repair adds. It is below all request ids. */
+    static long createRepairRunId(long timeMillis) {
+        return -timeMillis;
+    }
+
+    /** Returns when a repair added the entry of {@link Table#KEYED_EFFECT}, or 0 if a step did. */
+    public static long parseRepairMillis(byte[] entryKey) {
+        return Math.max(0, -parseRunId(entryKey));
+    }
+
     public static StreamRecord.@Nullable Step readStep(Store store, long requestId, String callPath, int recordIndex) {
         byte[] value = store.get(createStepKey(requestId, callPath, recordIndex));
         if (value == null) {
@@ -112,6 +128,16 @@ public final class JournalLayout {
         }
     }
 
+    /** Adds an effect of request {@code requestId}, with which a run after {@code run} may pair an emit. */
+    static void addEffect(KeyedRun run, String key, long requestId, Op.Emit emit, Consumer<Mutation> sink) {
+        sink.accept(new Mutation(
+                appendIds(createEffectPrefix(run, key), emit.effectId(), run.requestId()),
+                KeyedEffect.CODEC.encode(KeyedEffect.create(key, emit))));
+        sink.accept(new Mutation(
+                Table.UNREVERSED_EFFECT.createKey(emit.effectId()),
+                UnreversedEffect.CODEC.encode(new UnreversedEffect(key, requestId, emit.payload()))));
+    }
+
     private static void addResumePoint(StreamRecord.Step step, ResumePoint point, Consumer<Mutation> sink) {
         long requestId = step.request().id();
         boolean last = step.details().callOutcome() != null;
@@ -140,13 +166,10 @@ public final class JournalLayout {
 
     private static void addEffects(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
         byte[] prefix = createEffectPrefix(run, step.key());
+        LongSet withheldIds = step.details().collectWithheldIds();
         for (Op op : step.ops()) {
-            if (op instanceof Op.Emit emit) {
-                sink.accept(new Mutation(
-                        appendIds(prefix, emit.effectId(), run.requestId()),
-                        KeyedEffect.CODEC.encode(KeyedEffect.create(step.key(), emit))));
-                sink.accept(
-                        new Mutation(Table.UNREVERSED_EFFECT.createKey(emit.effectId()), KEY_CODEC.encode(step.key())));
+            if (op instanceof Op.Emit emit && !withheldIds.contains(emit.effectId())) {
+                addEffect(run, step.key(), step.request().id(), emit, sink);
             }
         }
         for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {

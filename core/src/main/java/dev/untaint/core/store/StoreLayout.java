@@ -5,6 +5,7 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.ChildSummary;
+import dev.untaint.core.record.EffectResult;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.InterruptedRequest;
@@ -12,10 +13,9 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +61,21 @@ public final class StoreLayout {
             }
             case StreamRecord.QueryBatch _,
                     StreamRecord.QueryDiscarded _,
+                    StreamRecord.Revised _,
                     StreamRecord.Withheld _,
-                    StreamRecord.Resubmitted _,
-                    StreamRecord.IrreversibleEffects _ -> {}
+                    StreamRecord.Resubmitted _ -> {}
+            case StreamRecord.IrreversibleEffects batch -> sink.accept(PairingLayout.createBatchEntry(batch));
+            case StreamRecord.PairingRecord paired ->
+                paired.pairings().forEach(pairing -> PairingLayout.addPairing(pairing, sink));
+            case StreamRecord.EffectQueued queued ->
+                sink.accept(new StoredEffect(queued.key(), queued.request(), queued.emit()).toMutation());
+            case StreamRecord.EffectResultSaved(EffectResult result) ->
+                sink.accept(new Mutation(
+                        Table.EFFECT_RESULT.createKey(result.effectId()), EffectResult.CODEC.encode(result)));
+            case StreamRecord.SendAdded added ->
+                sink.accept(new Mutation(
+                        Table.SEND.createKey(added.send().childId()),
+                        StoredSend.CODEC.encode(StoredSend.create(added))));
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.ChildFinished finished ->
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));
@@ -89,15 +101,10 @@ public final class StoreLayout {
             case StreamRecord.EffectAttempted attempted ->
                 sink.accept(new Mutation(Table.ATTEMPT.createKey(attempted.effectId()), new byte[0]));
             case StreamRecord.EffectExecuted executed -> removeEffect(executed.effectId(), sink);
-            case StreamRecord.EffectResolved resolved -> {
-                // Any other status follows an EffectExecuted record, which has removed the entries.
-                if (resolved.status() == EffectStatus.CANCELLED || resolved.status() == EffectStatus.UNKNOWN) {
-                    removeEffect(resolved.effectId(), sink);
-                }
-                if (resolved.status().isReversed()) {
-                    sink.accept(createDeletion(Table.UNREVERSED_EFFECT, resolved.effectId()));
-                }
-            }
+            case StreamRecord.EffectResolved resolved ->
+                PairingLayout.addStatus(resolved.epoch(), resolved.effectId(), resolved.status(), sink);
+            case StreamRecord.EffectReversed(long effectId) ->
+                PairingLayout.addStatus(0, effectId, EffectStatus.CANCELLED, sink);
             case StreamRecord.Activation activation -> {
                 sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
                 sink.accept(createNumber(Table.REPAIR, REPAIR_CHANGED_FIELDS, 0));
@@ -136,7 +143,7 @@ public final class StoreLayout {
         if (entryKey[0] == Table.FIELD.getTag()) {
             return new ByteReader(entryKey, 1, entryKey.length - 1).readString();
         }
-        if (JournalLayout.isJournalEntry(entryKey)) {
+        if (JournalLayout.isJournalEntry(entryKey) || PairingLayout.isKeyedEntry(entryKey)) {
             return new ByteReader(value).readString();
         }
         return entryKey[0] == Table.EFFECT.getTag()
@@ -157,6 +164,7 @@ public final class StoreLayout {
             sink.accept(createMarker(step.request().id(), dueMillis, step.outcome()));
         }
         JournalLayout.addStep(step, sink);
+        LongSet withheldIds = step.details().collectWithheldIds();
         for (Op op : step.ops()) {
             switch (op) {
                 case Op.Write write ->
@@ -166,14 +174,8 @@ public final class StoreLayout {
                             step.request(), step.epoch(), send, step.details().keyedRun()));
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
                 }
-                case Op.Emit emit ->
-                    sink.accept(new Mutation(
-                            Table.EFFECT.createKey(emit.effectId()),
-                            StoredEffect.CODEC.encode(new StoredEffect(
-                                    step.key(),
-                                    step.request().id(),
-                                    step.request().principal(),
-                                    emit))));
+                case Op.Emit emit when withheldIds.contains(emit.effectId()) -> {}
+                case Op.Emit emit -> sink.accept(new StoredEffect(step.key(), step.request(), emit).toMutation());
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
             }
         }
@@ -184,9 +186,7 @@ public final class StoreLayout {
         if (!resolved.status().isReversed()) {
             return new StreamRecord.EffectExecuted(resolved.effectId());
         }
-        List<byte[]> keys = new ArrayList<>();
-        forEachMutation(0, resolved, mutation -> keys.add(mutation.key()));
-        return new StreamRecord.EntriesDeleted(keys, 0);
+        return new StreamRecord.EffectReversed(resolved.effectId());
     }
 
     private static void deleteEntries(StreamRecord.EntriesDeleted deleted, Consumer<Mutation> sink) {
@@ -205,7 +205,7 @@ public final class StoreLayout {
                 Table.MARKER.createKey(childId), StoredMarker.CODEC.encode(new StoredMarker(dueMillis, outcome)));
     }
 
-    private static void removeEffect(long effectId, Consumer<Mutation> sink) {
+    static void removeEffect(long effectId, Consumer<Mutation> sink) {
         sink.accept(createDeletion(Table.EFFECT, effectId));
         sink.accept(createDeletion(Table.ATTEMPT, effectId));
     }

@@ -7,6 +7,7 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A child request in the outbox. {@code epoch} is that of the step that sent it. */
@@ -43,6 +44,10 @@ public record StoredSend(
 
     public StoredSend(RequestInfo sender, int epoch, Op.Send send) {
         this(sender, epoch, send, null);
+    }
+
+    public static StoredSend create(StreamRecord.SendAdded added) {
+        return new StoredSend(added.sender(), added.epoch(), added.send(), added.keyedRun());
     }
 
     public RequestInfo getChild() {

@@ -25,6 +25,13 @@ public enum Table {
     IDEMPOTENCY_KEY('K'),
     KEYED_EFFECT('Y'),
     UNREVERSED_EFFECT('X'),
+    /** What repairs have done about effects. See {@link PairingLayout}. */
+    PAIRED_EFFECT('P'),
+    PAIRED_EMIT('H'),
+    RECONCILIATION('N'),
+    EFFECT_RESULT('G'),
+    EFFECT_STATUS('Z'),
+    IRREVERSIBLE_BATCH('B'),
     /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */
     CLOCK('L'),
     /** By the timestamp of its deployment: a version of the service, in UTF-8. */

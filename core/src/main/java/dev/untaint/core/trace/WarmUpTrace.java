@@ -8,6 +8,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.trace.closure.PhaseLimits;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.core.trace.closure.TraceOutput;
 import dev.untaint.core.trace.closure.Workers;
@@ -26,7 +27,11 @@ public final class WarmUpTrace {
     /** The part of the history that it reads. With less history, a repair is over before compiling would pay. */
     public static final long HISTORY_BYTES = 64 << 20;
 
-    private static final int ROUND_COUNT = 8;
+    private static final int SLICE_COUNT = 8;
+
+    /** After one round for each slice, a first trace still compiled twice as long. */
+    private static final int ROUND_COUNT = 6 * SLICE_COUNT;
+
     private static final int MEMBERS_PER_ROUND = 8_192;
     private static final int MARKED_PER_ROUND = 256;
     /** Each round ends with a scan of this fraction of the part, as in a repair's later rounds. */
@@ -44,6 +49,7 @@ public final class WarmUpTrace {
     private List<MemberBatch> members = List.of();
     private long roundEndOffset;
     private int roundCount;
+    private int maxRoundCount = ROUND_COUNT;
 
     /** {@code closures} are the committed repairs. Each round ends early if it needs more than {@code maxBytes}. */
     public WarmUpTrace(History history, Topology topology, List<Closure> closures, long maxBytes) {
@@ -54,6 +60,11 @@ public final class WarmUpTrace {
         shardIds = topology.getShards().stream().map(ShardInfo::id).toList();
         endOffset = history.getEndOffset();
         rangeBytes = Math.min(HISTORY_BYTES, endOffset - history.getStartOffset());
+    }
+
+    /** Ends the trace after one round for each slice, which takes half the CPU time with its compilation. */
+    public void shortenTrace() {
+        maxRoundCount = SLICE_COUNT;
     }
 
     /** Does a bounded amount of work, and returns whether any is left. */
@@ -67,14 +78,14 @@ public final class WarmUpTrace {
         boolean isSettled = output.idle() && output.unsentFeeds().isEmpty();
         if (!output.refusal().isEmpty() || (isSettled && roundEndOffset == endOffset)) {
             tracer = null;
-            return roundCount < ROUND_COUNT;
+            return roundCount < maxRoundCount;
         }
         roundEndOffset = isSettled ? endOffset : roundEndOffset;
         return true;
     }
 
     private Tracer createTracer() {
-        long fromOffset = endOffset - rangeBytes + rangeBytes / ROUND_COUNT * roundCount++;
+        long fromOffset = endOffset - rangeBytes + rangeBytes / SLICE_COUNT * (roundCount++ % SLICE_COUNT);
         long[] requestIds = sampleRequestIds(fromOffset);
         long[] markedIds = Arrays.copyOf(requestIds, Math.min(requestIds.length, MARKED_PER_ROUND));
         members = List.of(new MemberBatch(requestIds, requestIds));
@@ -86,13 +97,19 @@ public final class WarmUpTrace {
                 0,
                 4L * MEMBERS_PER_ROUND,
                 false);
-        return new Tracer(job, history, topology, new Workers(null), new MemoryBudget(maxBytes).createReservation());
+        return new Tracer(
+                job,
+                history,
+                topology,
+                new Workers(null),
+                new MemoryBudget(maxBytes).createReservation(),
+                new PhaseLimits(maxBytes, 1));
     }
 
     /** Returns every second request, sorted, so that folds see both members and survivors. */
     private long[] sampleRequestIds(long fromOffset) {
         LongLinkedOpenHashSet requestIds = new LongLinkedOpenHashSet();
-        history.scan(fromOffset, Math.min(endOffset, fromOffset + rangeBytes / ROUND_COUNT), stored -> {
+        history.scan(fromOffset, Math.min(endOffset, fromOffset + rangeBytes / SLICE_COUNT), stored -> {
             if (stored.record() instanceof StreamRecord.Step step) {
                 requestIds.add(step.request().id());
             }

@@ -12,7 +12,6 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.store.KeyedEffect;
 import dev.untaint.core.store.StoredCall;
-import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.StoredField;
 import dev.untaint.core.store.StoredMarker;
 import java.io.IOException;
@@ -53,7 +52,6 @@ class SchemaCompatibilityTest {
                 FeedItem.class,
                 StreamState.class,
                 StoredField.class,
-                StoredEffect.class,
                 StoredMarker.class,
                 StoredCall.class,
                 KeyedEffect.class)) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +29,12 @@ class PlacementPlannerTest {
         PlacementPlanner planner = createPlanner();
         planner.replaceUnusableMembers();
 
-        assertThat(planner.getAssignments()).extracting(Assignment::standbyId).containsExactly(2, 3, 0, 1);
+        assertThat(planner.getAssignments().subList(0, 2))
+                .extracting(Assignment::standbyId)
+                .containsExactlyInAnyOrder(2, 3);
+        assertThat(planner.getAssignments().subList(2, 4))
+                .extracting(Assignment::standbyId)
+                .containsExactlyInAnyOrder(0, 1);
     }
 
     @Test
@@ -37,9 +43,11 @@ class PlacementPlannerTest {
         addMember("b", 10, 10);
         PlacementPlanner planner = createPlanner();
 
-        assertThat(planner.startBalancingMove(_ -> true, new HashMap<>())).isTrue();
+        assertThat(planner.startBalancingMove(_ -> true, new HashMap<>(), Set.of()))
+                .isTrue();
         assertThat(planner.getAssignments()).extracting(Assignment::targetId).containsExactly(0, 1, 1, 1);
-        assertThat(planner.startBalancingMove(_ -> true, new HashMap<>())).isFalse();
+        assertThat(planner.startBalancingMove(_ -> true, new HashMap<>(), Set.of()))
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -48,7 +56,33 @@ class PlacementPlannerTest {
         addMember("a", 1_000);
         addMember("b");
 
-        assertThat(createPlanner().startBalancingMove(_ -> true, new HashMap<>(Map.of("a", hostCallsPerSecond))))
+        assertThat(createPlanner()
+                        .startBalancingMove(_ -> true, new HashMap<>(Map.of("a", hostCallsPerSecond)), Set.of()))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void movesAShardOffAnOverloadedHostToAProcessThatHasOne() {
+        addMember("a", 500);
+        addMember("b", 500);
+        PlacementPlanner planner = createPlanner();
+        var calls = new HashMap<>(Map.of("a", 15_000L, "b", 4_000L, "c", 4_000L));
+        var overloads = new OverloadMonitor();
+        assertThat(planner.startBalancingMove(_ -> true, calls, overloads.updateLoads(calls, 0)))
+                .isFalse();
+        planner.startBalancingMove(_ -> true, calls, overloads.updateLoads(calls, 10_000));
+
+        assertThat(planner.getAssignments()).extracting(Assignment::targetId).containsExactly(1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"14500, false", "3500, true"})
+    void returnsAShardOnlyToAHostWithCapacity(long hostCallsPerSecond, boolean expected) {
+        addMember("a");
+        addMember("b", 500, 500);
+        var callsByDomain = new HashMap<>(Map.of("a", hostCallsPerSecond, "b", 4_500L, "c", 4_000L));
+
+        assertThat(createPlanner().startBalancingMove(_ -> true, callsByDomain, Set.of()))
                 .isEqualTo(expected);
     }
 

@@ -99,6 +99,22 @@ class EffectsTest extends ShardFixture {
     }
 
     @Test
+    void compensatorRunsOnlyWithALease() {
+        group.stage(emit("reservation", 0));
+        service.executions.getFirst().onCompletion().accept(true);
+        fenceAndCommit();
+        group.stalled = true;
+        advance(3_500);
+        service.compensations.getFirst().onCompletion().accept(false);
+        advance(2_000);
+        assertThat(service.compensations).hasSize(1);
+
+        group.stalled = false;
+        advance(5_000);
+        assertThat(service.compensations).hasSize(2);
+    }
+
+    @Test
     void compensatorWaitsOnlyForTheRecordOfItsOwnExecution() {
         var earlier = IntStream.range(0, Effects.MAX_CONCURRENT_ATTEMPTS + 1).mapToObj(_ -> {
             var effect = emit("reservation", 0);

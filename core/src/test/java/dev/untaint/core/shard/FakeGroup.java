@@ -31,12 +31,18 @@ import org.jspecify.annotations.Nullable;
 final class FakeGroup {
     final List<StreamRecord> records = new ArrayList<>();
     final List<StreamMessage.ShardStatus> statuses = new ArrayList<>();
+    final List<InspectionMessage.Answer> answers = new ArrayList<>();
     final List<Long> inspectionIds = new ArrayList<>();
     final List<StreamMessage.Lookup> lookups = new ArrayList<>();
+    final List<StreamMessage.RunMessage> runMessages = new ArrayList<>();
     final Set<Long> undoneIds = new HashSet<>();
     StreamSummary summary = StreamSummary.EMPTY;
     int leaderReplica;
     int expiredEpoch;
+    long expiredBeforeMillis;
+    /** The group stalls after this many further appends with records. */
+    int remainingAppendCount = Integer.MAX_VALUE;
+
     boolean released;
     /** Appends wait in {@link #stalledAppends}. */
     boolean stalled;
@@ -56,6 +62,7 @@ final class FakeGroup {
     private StreamMessage.@Nullable OpenStream owner;
     private @Nullable Stamp fence;
     private @Nullable Feed feed;
+    private StreamMessage.ReplayDirective replay = StreamMessage.ReplayDirective.NONE;
     private long chunkCount;
     private Lineage lineage = Lineage.INITIAL;
     private long writerEpoch;
@@ -71,12 +78,17 @@ final class FakeGroup {
         if (message instanceof InspectionMessage.Inspected answer) {
             inspectionIds.add(answer.inspectionId());
             return;
+        } else if (message instanceof InspectionMessage.Answer answer) {
+            answers.add(answer);
+            return;
         }
         if (NodeIds.getReplica(nodeId) != leaderReplica) {
             shard.accept(nodeId, new StreamMessage.NotLeader(leaderReplica));
             return;
         }
         switch ((StreamMessage.FromShard) message) {
+            case StreamMessage.RunMessage forRun -> runMessages.add(forRun);
+            case StreamMessage.OutputLookup lookup -> throw new AssertionError("no replay explains " + lookup);
             case StreamMessage.OpenStream open -> open(open);
             case Append append when stalled -> stalledAppends.add(append);
             case Append append -> append(append);
@@ -94,7 +106,8 @@ final class FakeGroup {
                     send(new StreamMessage.LookupResult(
                             lookup.lookupId(),
                             undoneIds.stream().mapToLong(id -> id).toArray(),
-                            expiredEpoch));
+                            expiredEpoch,
+                            0));
                 }
             }
         }
@@ -107,6 +120,7 @@ final class FakeGroup {
     }
 
     void loseStalledAppends() {
+        remainingAppendCount = Integer.MAX_VALUE;
         stalled = false;
         stalledAppends.clear();
     }
@@ -143,6 +157,11 @@ final class FakeGroup {
         sendChunk(items);
     }
 
+    void directReplay(StreamMessage.ReplayDirective next) {
+        replay = next;
+        sendDirective();
+    }
+
     void fence() {
         fence = stamp.next();
         sendDirective();
@@ -175,7 +194,9 @@ final class FakeGroup {
                 feed,
                 StreamMessage.ShardLayout.INITIAL,
                 Policy.EMPTY,
-                WorkShare.IDLE);
+                WorkShare.IDLE,
+                replay,
+                expiredBeforeMillis);
     }
 
     void send(Message message) {
@@ -218,6 +239,7 @@ final class FakeGroup {
     private void append(Append append) {
         if (append.writerEpoch() == writerEpoch && append.sequence() == sequence + 1) {
             sequence++;
+            stalled |= append.recordCount() > 0 && --remainingAppendCount == 0;
             released = append.release();
             idLimitMillis = append.idLimitMillis();
             summary = Objects.requireNonNullElse(append.summary(), summary);

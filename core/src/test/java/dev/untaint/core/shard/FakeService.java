@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Execution;
@@ -17,6 +18,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class FakeService implements ServiceCode {
     record Attempt(long effectId, Consumer<Boolean> onCompletion) {}
 
     final List<Attempt> executions = new ArrayList<>();
+    final List<String> executedPayloads = new ArrayList<>();
     final List<Attempt> compensations = new ArrayList<>();
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
@@ -128,6 +132,46 @@ public final class FakeService implements ServiceCode {
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
         executions.add(new Attempt(effectId, onCompletion));
+        executedPayloads.add(new String(payload, StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public @Nullable ResultHandler findResultHandler(String type) {
+        return type.equals("charge") ? new ResultHandler("remote", "on_result") : null;
+    }
+
+    @Override
+    public void executeEffectWithResult(
+            long effectId, String type, byte[] payload, Consumer<Optional<byte[]>> onCompletion) {
+        byte[] result = ("result of " + decodeAmount(payload)).getBytes(StandardCharsets.UTF_8);
+        executeEffect(
+                effectId,
+                type,
+                payload,
+                succeeded -> onCompletion.accept(Optional.of(result).filter(_ -> succeeded)));
+    }
+
+    @Override
+    public Set<String> getReconciledTypes() {
+        return hasEffectTypes ? Set.of("payout") : Set.of();
+    }
+
+    /** Adds the difference to field "n". The payloads "fail" and "hang" make it do that instead. */
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        String before = decodeAmount(change.before());
+        define(
+                invocation.handler(),
+                switch (before) {
+                    case "fail" -> createAdd(1, new StepResult.Fail(Outcome.HANDLER_FAILED, "invalid payload"));
+                    case "hang" -> _ -> null;
+                    default -> createAdd(Long.parseLong(decodeAmount(change.after())) - Long.parseLong(before), DONE);
+                });
+        return createExecution(invocation);
+    }
+
+    private static String decodeAmount(byte @Nullable [] payload) {
+        return payload == null ? "0" : new String(payload, StandardCharsets.UTF_8);
     }
 
     @Override

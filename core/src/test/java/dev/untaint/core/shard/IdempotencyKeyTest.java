@@ -105,7 +105,7 @@ class IdempotencyKeyTest extends ShardFixture {
     @Test
     void lateAttemptDoesNotRunAfterItsCallHasFailedForLackOfTheHandler() {
         var invoke = new CallMessage.Invoke(
-                1, createRemoteRequest(false), 0, "0", "k", "bonus", false, true, NO_INPUT, 1, 0);
+                1, createRemoteRequest(false), 0, "0", "k", "bonus", false, true, NO_INPUT, 1, 0, false);
         receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));
         service.define("bonus", createAdd(1, DONE));
         receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));
@@ -214,11 +214,13 @@ class IdempotencyKeyTest extends ShardFixture {
         service.define("pay", steps.toArray(FakeService.StepBody[]::new));
     }
 
+    /** Returns the emits that have created an effect. */
     private Stream<Op.Emit> streamEmits(long requestId) {
         return getSteps().stream()
                 .filter(step -> step.request().id() == requestId)
-                .flatMap(step -> step.ops().stream())
-                .filter(Op.Emit.class::isInstance)
+                .flatMap(step -> step.ops().stream()
+                        .filter(op -> op instanceof Op.Emit emit
+                                && !step.details().collectWithheldIds().contains(emit.effectId())))
                 .map(Op.Emit.class::cast);
     }
 
@@ -226,7 +228,7 @@ class IdempotencyKeyTest extends ShardFixture {
         long requestId = getSteps().getLast().request().id();
         group.undoneIds.add(requestId);
         group.stage(streamEmits(requestId)
-                .map(emit -> new FeedItem.MemberEffect(emit.effectId(), requestId, emit.type(), emit.payload()))
+                .map(emit -> new FeedItem.MemberEffect(emit.effectId(), requestId, emit.type(), emit.payload(), "k"))
                 .toArray(FeedItem[]::new));
         fenceAndCommit();
     }

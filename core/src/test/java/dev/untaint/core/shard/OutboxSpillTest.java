@@ -3,7 +3,9 @@ package dev.untaint.core.shard;
 import static dev.untaint.core.shard.FakeService.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -14,6 +16,7 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.StepContext;
+import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -90,6 +93,27 @@ class OutboxSpillTest extends ShardFixture {
     }
 
     @Test
+    void childThatAFullDiskLacksIsNotReportedAsEnded() {
+        store.full = true;
+        List<Long> childIds = new ArrayList<>();
+        service.define("send", step -> {
+            childIds.add(step.send("remote", "c", "increment", new byte[1 << 19], DELAY_MILLIS));
+            return FakeService.DONE;
+        });
+        for (int index = 0; index < 4; index++) {
+            assertThat(getOutcome(submit("k", "send"))).isEqualTo(Outcome.OK);
+        }
+        fenceAndCommit();
+        advance(200);
+
+        receiveFromRemote(new CallMessage.CheckOwners(childIds.stream()
+                .map(id -> new CallMessage.OwnedCall(new CallId(id, ""), 0))
+                .toList()));
+
+        assertThat(takeMessage(CallMessage.OwnersEnded.class).ids()).isEmpty();
+    }
+
+    @Test
     void spilledMarkersRejectDuplicatesUntilTheyExpire() {
         long watermarkMillis = process.getWallMillis();
         List<CallMessage.Deliver> deliveries = new ArrayList<>();
@@ -109,11 +133,55 @@ class OutboxSpillTest extends ShardFixture {
                 .isEqualTo(10_000);
     }
 
+    @Test
+    void resumedChildWithSpilledMarkerReportsItsOutcomeWhileTheStoreLags() {
+        service.define(
+                "sleep",
+                step -> {
+                    step.add("n", 1);
+                    return new StepResult.Sleep(1_000);
+                },
+                _ -> DONE);
+        long watermarkMillis = process.getWallMillis();
+        exceedMarkerBudget(watermarkMillis);
+        CallMessage.Deliver delivery = createDelivery("sleep", watermarkMillis);
+        receiveFromRemote(delivery);
+        crashAfterNextAppend();
+        exceedMarkerBudget(watermarkMillis);
+        receiveFromRemote(delivery);
+        store.full = true;
+        advance(1_100);
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(Outcome.OK);
+
+        // Without a lease, new calls wait. Meanwhile the store applies the last step, which deletes the journal.
+        group.stalled = true;
+        advance(Leases.EXPIRY_MILLIS);
+        receiveFromRemote(delivery);
+        store.full = false;
+        advance(1_100);
+        resumeLog();
+        advance(500);
+
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(Outcome.OK);
+        assertValue("c", 10_001);
+    }
+
+    private void exceedMarkerBudget(long watermarkMillis) {
+        for (int index = 0; index < 5_000; index++) {
+            receiveFromRemote(createDelivery(watermarkMillis));
+        }
+        takeMessages(CallMessage.ChildEnded.class);
+    }
+
     private CallMessage.Deliver createDelivery(long watermarkMillis) {
+        return createDelivery("increment", watermarkMillis);
+    }
+
+    private CallMessage.Deliver createDelivery(String handler, long watermarkMillis) {
         advance(1);
         var child = new RequestInfo(Ids.create(process.getWallMillis(), REMOTE, false, 0), 1, "bob", TraceId.NONE);
         return new CallMessage.Deliver(
-                child, 0, "c", "increment", NO_INPUT, process.getWallMillis(), watermarkMillis, 0, null);
+                child, 0, "c", handler, NO_INPUT, process.getWallMillis(), watermarkMillis, 0, null);
     }
 
     private List<Long> createEntries(int count, ToLongFunction<StepContext> op) {

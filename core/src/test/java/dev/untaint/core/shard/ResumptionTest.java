@@ -169,7 +169,8 @@ class ResumptionTest extends ShardFixture {
     @Test
     void calleeRunsOnceWhileRunningThenByItsJournalThenByTheWatermark() {
         service.define("callee", createAdd(1, SLEEP), createAdd(10, createReturn("output")));
-        var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0);
+        var invoke = new CallMessage.Invoke(
+                1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0, false);
         var attempt = new CallMessage.ResumableInvoke(invoke, 0, 50, null);
         receiveFromRemote(attempt);
         receiveFromRemote(attempt);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.store.InMemoryStore;
@@ -189,6 +190,23 @@ class StreamLifecycleTest extends ShardFixture {
         assertThat(stopped).isCompletedWithValue(true);
         assertThat(group.getRecords(StreamRecord.QueryBatch.class)).hasSize(1);
         assertThat(store.getAppliedPosition()).isEqualTo(group.records.size());
+    }
+
+    @Test
+    void timestampsAfterAStopAreNotAheadOfTheClock() {
+        submit("k", "increment");
+        shard.stop(() -> {});
+        advance(400);
+        assertThat(group.released).isTrue();
+
+        crashAndRestart();
+        submit("k", "increment");
+        advance(50);
+
+        assertThat(group.getRecords(StreamRecord.Step.class))
+                .hasSize(2)
+                .allSatisfy(step ->
+                        assertThat(Timestamps.getTimeMillis(step.timestamp())).isEqualTo(step.timeMillis()));
     }
 
     @Test

@@ -37,6 +37,21 @@ class SweepTest extends ShardFixture {
     }
 
     @Test
+    void prefetchOfAStagedFeedChangesNoField() {
+        int keyCount = 600;
+        group.stage(createUncachedKeys(keyCount, 7));
+        advance(1_000);
+        assertThat(group.getRecords(Compensated.class)).isEmpty();
+        assertThat(shard.getMetrics().cacheBytes()).isZero();
+
+        fenceAndCommit();
+        advance(100);
+
+        assertThat(group.summary).extracting("finishedEpoch", "changedFields").containsExactly(1, (long) keyCount);
+        IntStream.range(0, keyCount).forEach(index -> assertValue("k" + index, 7));
+    }
+
+    @Test
     void secondRepairSeesWhatTheFirstHasNotStored() {
         group.stage(createUncachedKeys(2, 7));
         store.full = true;

@@ -26,11 +26,14 @@ final class StagedFeed {
                     operationCount += compensation.operations().size();
                     getFields(compensation.key()).put(compensation.field(), compensation);
                 }
+                case FeedItem.DeliveryChange _ -> throw new AssertionError("a tracer has fed " + item);
                 case FeedItem.Extension extension -> extend(extension);
                 case FeedItem.Withdrawal(String key, String field) -> {
                     assertThat(getFields(key).remove(field)).isNotNull();
                     compensationsByKey.remove(key, Map.of());
                 }
+                case FeedItem.CallEmits _, FeedItem.CallEmitsWithdrawal _ ->
+                    throw new AssertionError("a tracer has sent " + item);
                 case FeedItem.MemberEffect effect ->
                     assertThat(effects.put(effect.effectId(), effect.requestId()))
                             .isNull();

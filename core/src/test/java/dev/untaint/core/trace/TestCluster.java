@@ -41,6 +41,9 @@ final class TestCluster {
 
     long timeMillis = Ids.START_MILLIS + 1_000_000;
 
+    /** Tracers treat closures of any size as large. */
+    boolean tracesInBulk;
+
     private final long[] positions;
     private final Map<KeyId, Map<String, FeedItem.Compensation>> pendingCompensations = new LinkedHashMap<>();
 

@@ -16,8 +16,10 @@ import dev.untaint.core.report.change.ClosurePreview;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.core.trace.closure.PhaseLimits;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.core.trace.closure.TraceOutput;
+import dev.untaint.core.trace.closure.Workers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -55,7 +57,11 @@ final class TestRun {
 
         Group(int group, TraceJob job, Background background, MemoryBudget budget) {
             history = new CountingHistory(cluster.histories.get(group), accessCount);
-            tracer = new Tracer(job, history, cluster.topology, background, budget.createReservation());
+            var limits = cluster.tracesInBulk
+                    ? new PhaseLimits(budget.getMaxBytes(), background.getParallelism(), 0)
+                    : new PhaseLimits(budget.getMaxBytes(), background.getParallelism());
+            tracer = new Tracer(
+                    job, history, cluster.topology, new Workers(background), budget.createReservation(), limits);
             shardIds = cluster.topology.getShards().stream()
                     .filter(shard -> shard.group() == group)
                     .map(ShardInfo::id)

@@ -13,6 +13,10 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.change.ClosurePreview;
+import dev.untaint.core.report.scan.ClosureScan;
+import dev.untaint.core.report.scan.TraceResult;
+import dev.untaint.core.trace.field.ChunkWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -86,6 +90,7 @@ class TracerPropertyTest {
         Random random = new Random(new Random(seed).nextLong() + stepCount);
         int groupCount = 1 + random.nextInt(3);
         TestCluster cluster = new TestCluster(groupCount, groupCount + random.nextInt(2));
+        cluster.tracesInBulk = seed % 7 < 3;
         Background background = new TestBackground(1 + random.nextInt(4), usesThreads);
         RandomWorkload workload = new RandomWorkload(cluster, random, stepCount);
         if (usesCounters) {
@@ -174,7 +179,10 @@ class TracerPropertyTest {
     private static void assertPreviewMatchesFeeds(TestCluster cluster, TestRun run) {
         for (int group = 0; group < run.groups.size(); group++) {
             List<FeedItem.Compensation> compensations = new ArrayList<>();
-            for (ClosurePreview.Field field : TestRun.previewFields(run.createScan(group))) {
+            ClosureScan scan = run.createScan(group);
+            List<ClosurePreview.Field> fields = TestRun.previewFields(scan);
+            assertSamePreviewFromTracer(run.groups.get(group).tracer, scan, fields);
+            for (ClosurePreview.Field field : fields) {
                 TestCluster.Cell cell =
                         cluster.getFields(field.shard().id(), field.key()).get(field.field());
                 assertThat(field.currentValue()).isEqualTo(cell == null ? Value.ABSENT : cell.value());
@@ -187,6 +195,25 @@ class TracerPropertyTest {
                             .flatMap(shardId -> run.getFeed(shardId).getCompensations().stream())
                             .collect(Collectors.toSet()));
         }
+    }
+
+    private static void assertSamePreviewFromTracer(
+            Tracer tracer, ClosureScan scan, List<ClosurePreview.Field> expected) {
+        TraceResult result = TraceResult.tryCopy(tracer, scan.closure(), scan.memory());
+        assertThat(result).isNotNull();
+        ClosureScan reusing = scan.withTraceResult(result);
+        assertThat(countElements(TestRun.previewFields(reusing))).isEqualTo(countElements(expected));
+        assertThat(countElements(encodeEffects(reusing))).isEqualTo(countElements(encodeEffects(scan)));
+    }
+
+    private static List<ByteBuffer> encodeEffects(ClosureScan scan) {
+        return TestRun.previewEffects(scan).stream()
+                .map(effect -> ByteBuffer.wrap(ChunkWriter.ITEM_CODEC.encode(effect)))
+                .toList();
+    }
+
+    private static <T> Map<T, Long> countElements(List<T> elements) {
+        return elements.stream().collect(Collectors.groupingBy(element -> element, Collectors.counting()));
     }
 
     private static void assertRestartOmitsAppliedKeys(TestCluster cluster, TestRun live, TestRun restarted) {

@@ -19,22 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls that leave together when a step ends. A sequential call is a group of one. Confined to its handler. */
 final class CallGroup implements ParallelCalls {
-    private final HandlerThread thread;
+    private final CallSteps thread;
     private final CallMemory.Account memory;
     private List<CallTarget> targets = new ArrayList<>(1);
     private List<PendingCall<?>> pendingCalls = new ArrayList<>(1);
 
-    CallGroup(HandlerThread thread, CallMemory.Account memory) {
+    CallGroup(CallSteps thread, CallMemory.Account memory) {
         this.memory = memory;
         this.thread = thread;
     }
 
     static <O> O callOne(
-            HandlerThread thread,
-            CallMemory.Account memory,
-            HandlerRef<?, O> handler,
-            String key,
-            @Nullable Object input) {
+            CallSteps thread, CallMemory.Account memory, HandlerRef<?, O> handler, String key, @Nullable Object input) {
         StepResult call = new StepResult.Call(List.of(createTarget(memory, handler, key, input)));
         CallOutput output = thread.suspend(call).getCallOutputs().getFirst();
         memory.reserve(output.body().length);

@@ -61,7 +61,7 @@ public final class ContextTickets {
     }
 
     /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
-    <T> T exchange(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
+    <T> T exchange(CallSteps thread, RequestInfo request, HttpCall<T> call) {
         boolean child = request.parentId() != Ids.NONE;
         for (long retryMillis = MIN_RETRY_MILLIS; ; retryMillis = Math.min(retryMillis * 9 / 8, MAX_RETRY_MILLIS)) {
             try {
@@ -76,7 +76,7 @@ public final class ContextTickets {
         }
     }
 
-    private <T> T exchangeOnce(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
+    private <T> T exchangeOnce(CallSteps thread, RequestInfo request, HttpCall<T> call) {
         TraceId traceId = request.traceId();
         UUID ticket = UUID.randomUUID();
         Map<String, String> headers = new TreeMap<>(Map.of(HEADER, nodeId + "." + ticket));

@@ -37,7 +37,7 @@ final class HandlerContext implements CommandContext {
 
     private final Service service;
     private final Invocation invocation;
-    private final HandlerThread thread;
+    private final CallSteps thread;
     private final ContextTickets tickets;
     private final CallMemory.Account memory;
     private @Nullable RandomGenerator random;
@@ -45,7 +45,7 @@ final class HandlerContext implements CommandContext {
     HandlerContext(
             Service service,
             Invocation invocation,
-            HandlerThread thread,
+            CallSteps thread,
             ContextTickets tickets,
             CallMemory.Account memory) {
         this.memory = memory;
@@ -67,7 +67,7 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public String requestId() {
-        return Ids.formatRequestId(getInvocation().request().id());
+        return Ids.formatRequestId(getInvocation().request().getSentId());
     }
 
     @Override

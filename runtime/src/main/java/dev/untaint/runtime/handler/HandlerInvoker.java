@@ -12,6 +12,7 @@ import dev.untaint.core.step.StepResult;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -30,7 +31,11 @@ final class HandlerInvoker {
         }
     }
 
-    private final FailureLog failures = new FailureLog();
+    private final BiConsumer<String, Throwable> onException;
+
+    HandlerInvoker(BiConsumer<String, Throwable> onException) {
+        this.onException = onException;
+    }
 
     static boolean hasClient(RequestInfo request) {
         return request.parentId() == Ids.NONE && request.rerun() == null;
@@ -64,7 +69,7 @@ final class HandlerInvoker {
                             invocation.handler(),
                             definition.ref().service(),
                             e.getClass().getName());
-            failures.record(description, e);
+            onException.accept(description, e);
             return createFailure(ErrorCode.HANDLER_FAILED, description);
         }
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Otherwise the thread posts the end to the loop. {@link #resume} and {@link #abort} belong to the loop, the
  * rest to the handler.
  */
-final class HandlerThread implements Execution {
+final class HandlerThread implements Execution, CallSteps {
     /** Later steps end in a task of their own, so a handler that loops over calls cannot keep the loop from its I/O. */
     private static final int MAX_INLINE_STEP_COUNT = 16;
 
@@ -85,25 +85,23 @@ final class HandlerThread implements Execution {
         return inExchange;
     }
 
-    void setInExchange(boolean inExchange) {
+    @Override
+    public void setInExchange(boolean inExchange) {
         this.inExchange = inExchange;
     }
 
-    /** Returns the running step, or throws if the caller is not the handler or the call is over. */
-    StepContext getStep() {
+    @Override
+    public StepContext getStep() {
         StepContext current = step;
-        if (Thread.currentThread() != thread) {
-            throw new IllegalStateException(
-                    "a context was used outside its call: only its handler's thread may use it");
-        }
+        CallSteps.checkThread(thread);
         if (aborted || current == null) {
             throw ABORTED;
         }
         return current;
     }
 
-    /** Ends the running step with {@code result}, and returns the next step. */
-    StepContext suspend(StepResult result) {
+    @Override
+    public StepContext suspend(StepResult result) {
         getStep();
         endStep(result);
         boolean interrupted = false;

@@ -77,7 +77,7 @@ final class HttpExchange<T> {
     }
 
     /** Runs on the handler's thread. Each wait starts only once all that the handler has seen is durable. */
-    T run(HandlerThread thread) {
+    T run(CallSteps thread) {
         ExchangeEvent event = waitForEvent(thread, () -> {
             sent = true;
             var _ = response.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -101,7 +101,7 @@ final class HttpExchange<T> {
     }
 
     /** {@code action} runs on the event loop, unless the event is already recorded. */
-    private ExchangeEvent waitForEvent(HandlerThread thread, Runnable action) {
+    private ExchangeEvent waitForEvent(CallSteps thread, Runnable action) {
         StepResult wait = new StepResult.Await(next -> {
             action.run();
             if (sent) {
@@ -117,7 +117,7 @@ final class HttpExchange<T> {
     }
 
     @SuppressWarnings({"unchecked", "NullAway"}) // The result is null only if the HTTP call has returned null.
-    private T restoreResult(HandlerThread thread, ExchangeEvent event) {
+    private T restoreResult(CallSteps thread, ExchangeEvent event) {
         String reason;
         try {
             switch (event) {

@@ -1,16 +1,18 @@
 package dev.untaint.runtime.handler;
 
+import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerBatch;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.StepDriver;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.runtime.json.InputJson;
@@ -21,9 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link Service} to its shard. {@link ServiceCode} says which thread calls what. */
@@ -33,8 +37,13 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
-    private final ServiceTraits traits;
-    private final HandlerInvoker invoker = new HandlerInvoker();
+    private final Set<String> reconciledTypes;
+    private final List<String> pinnedFields;
+    private final HandlerInvoker invoker = new HandlerInvoker(new FailureLog()::record);
+
+    /** It logs no exception, since most come from predictions that are then discarded. */
+    private final HandlerInvoker replayInvoker = new HandlerInvoker((_, _) -> {});
+
     private final CallMemory callMemory = new CallMemory(Runtime.getRuntime().maxMemory() / 3);
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
     private final Map<String, HandlerMetrics> handlerMetrics = new HashMap<>();
@@ -51,6 +60,11 @@ public final class ServiceHost implements ServiceCode {
         this.loop = loop;
         this.scheduler = scheduler;
         this.effects = new EffectRunner(service, loop);
+        reconciledTypes = service.effects().values().stream()
+                .filter(definition -> definition.reconciler() != null)
+                .map(definition -> definition.type().name())
+                .collect(Collectors.toUnmodifiableSet());
+        pinnedFields = List.copyOf(service.pinnedFields());
         service.handlers().forEach((name, definition) -> {
             JsonCodec.prepare(definition.ref().inputType());
             boolean exposed = definition.options().contains(HandlerOption.PUBLIC)
@@ -63,17 +77,6 @@ public final class ServiceHost implements ServiceCode {
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
-        traits = new ServiceTraits(
-                listNames(handlerInfos, HandlerInfo::resubmittable),
-                listNames(handlerInfos, HandlerInfo::query),
-                listNames(service.operations(), Operation::commutative));
-    }
-
-    private static <T> List<String> listNames(Map<String, T> valuesByName, Predicate<T> condition) {
-        return valuesByName.entrySet().stream()
-                .filter(entry -> condition.test(entry.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     public void addMetrics(MetricsPage page) {
@@ -81,13 +84,16 @@ public final class ServiceHost implements ServiceCode {
     }
 
     @Override
-    public String getVersion() {
-        return service.version();
+    public List<String> listResubmittableHandlers() {
+        return handlerInfos.entrySet().stream()
+                .filter(entry -> entry.getValue().resubmittable())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     @Override
-    public ServiceTraits getTraits() {
-        return traits;
+    public String getVersion() {
+        return service.version();
     }
 
     @Override
@@ -116,6 +122,22 @@ public final class ServiceHost implements ServiceCode {
                     return result;
                 },
                 memory::close);
+    }
+
+    @Override
+    public void runHandler(Invocation invocation, StepDriver driver) {
+        HandlerDefinition<?, ?> definition =
+                Objects.requireNonNull(service.handlers().get(invocation.handler()));
+        try (CallMemory.Account memory = callMemory.openAccount(false)) {
+            ReplayedSteps steps = new ReplayedSteps(driver);
+            steps.endStep(replayInvoker.invoke(
+                    definition, invocation, memory, new HandlerContext(service, invocation, steps, tickets, memory)));
+        }
+    }
+
+    @Override
+    public void runBatch(HandlerBatch batch, Runnable onCompletion) {
+        ReplayThreads.SHARED.submit(batch, () -> loop.execute(onCompletion));
     }
 
     @Override
@@ -150,7 +172,45 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        effects.execute(effectId, type, payload, result -> onCompletion.accept(result.isPresent()));
+    }
+
+    @Override
+    public @Nullable ResultHandler findResultHandler(String type) {
+        EffectDefinition<?> definition = service.effects().get(type);
+        CommandRef<?, ?> ref = definition == null ? null : definition.resultHandler();
+        return ref == null ? null : new ResultHandler(ref.service(), ref.name());
+    }
+
+    @Override
+    public void executeEffectWithResult(
+            long effectId, String type, byte[] payload, Consumer<Optional<byte[]>> onCompletion) {
         effects.execute(effectId, type, payload, onCompletion);
+    }
+
+    @Override
+    public Set<String> getReconciledTypes() {
+        return reconciledTypes;
+    }
+
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        HandlerDefinition<?, ?> definition = ReconcilerStep.createDefinition(service, invocation.handler(), change);
+        CallMemory.Account memory = callMemory.openAccount(false);
+        return new HandlerThread(
+                scheduler,
+                loop,
+                thread -> invoker.invoke(
+                        definition,
+                        invocation,
+                        memory,
+                        new HandlerContext(service, invocation, thread, tickets, memory)),
+                memory::close);
+    }
+
+    @Override
+    public List<String> getPinnedFields() {
+        return pinnedFields;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +73,22 @@ final class ReceiptFile {
             Files.write(file, content.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (shouldSync) {
                 syncPath(file);
-                syncPath(directory);
+                syncName();
                 syncPath(directory.resolve(".."));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + file, e);
+        }
+    }
+
+    /** After a failed fsync of the directory, only another change of the name makes the next fsync store it. */
+    private void syncName() throws IOException {
+        try {
+            syncPath(directory);
+        } catch (IOException error) {
+            Path renamed = Files.move(file, directory.resolve("receipt.renamed"), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(renamed, file, StandardCopyOption.ATOMIC_MOVE);
+            throw error;
         }
     }
 

@@ -26,8 +26,8 @@ import dev.untaint.server.admin.http.HeadRequests;
 import dev.untaint.server.admin.http.ListLimiter;
 import dev.untaint.server.admin.http.ResponseFraming;
 import dev.untaint.server.admin.repair.ContainmentEndpoints;
+import dev.untaint.server.admin.repair.PlanEndpoints;
 import dev.untaint.server.admin.repair.RepairEndpoints;
-import dev.untaint.server.admin.repair.ResubmissionEndpoints;
 import dev.untaint.server.admin.report.ExplainEndpoint;
 import dev.untaint.server.admin.report.ReportEndpoints;
 import dev.untaint.server.admin.report.ResubmissionLists;
@@ -133,12 +133,12 @@ public final class AdminServer implements AutoCloseable {
                 context -> context.contentType(MetricsPage.CONTENT_TYPE)
                         .result(replicas.createMetricsPage().toBytes()));
         routes.get("/health/ready", this::checkReady);
+        new PlanEndpoints(services).register(routes);
         new RepairEndpoints(services).register(routes);
         new GroupReportEndpoints(services, scans).register(routes);
         new ReportEndpoints(services, reports).register(routes);
         new WorklistEndpoints(services, reports).register(routes);
         new ContainmentEndpoints(services).register(routes);
-        new ResubmissionEndpoints(services).register(routes);
         new ResubmissionLists(services).register(routes);
         new SearchEndpoints(services).register(routes);
         new InputEndpoints(services).register(routes);

@@ -68,7 +68,7 @@ final class NodeProber implements AutoCloseable {
 
     /** A node that refuses the probe, or whose certificate is invalid, is reachable and not ready. */
     private @Nullable NodeReport probeNode(NodeConfig node) {
-        NodeReport unready = new NodeReport(clusterId, node.name(), false, List.of(), ReplacementTable.EMPTY);
+        NodeReport unready = new NodeReport(clusterId, node.name(), false, List.of(), ReplacementTable.EMPTY, 0);
         try {
             HttpResponse<byte[]> response = http.send(
                     HttpRequest.newBuilder(node.getBaseUrl().resolve(ReplacementMonitor.REPORT_PATH))

@@ -6,6 +6,7 @@ import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
@@ -68,7 +69,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final PlacementFollower placement;
     private final ShardAddresses.Receiver dispatcher = this::dispatchMessage;
     private final ShardInspections inspections;
-    private final LossMonitor losses = new LossMonitor();
+    private final LossMonitor losses = new LossMonitor(this::hasRecentAppend);
     private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
@@ -87,7 +88,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         Topology initialTopology = clusterFile.toTopology();
         fileGroupCount = clusterFile.getLogGroupCount();
         Environment environment = host.getEnvironment();
-        placement = new PlacementFollower(environment.network(), host.getDirectory()::putMember);
+        placement = new PlacementFollower(environment.network(), this::onMember);
         context = new LogNodeContext(
                 config.getNodeId(),
                 () -> getTopology(initialTopology),
@@ -105,11 +106,16 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return machine == null ? initialTopology : machine.machine.getTopology();
     }
 
+    /** It also names the replica's directory. */
+    static String getGroupName(int group) {
+        return "log-" + group;
+    }
+
     public void start() throws IOException {
         TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
         host.start(this);
         startReplica(
-                "log-" + config.group(),
+                getGroupName(config.group()),
                 LogNodeConfig::replicationPort,
                 NodeIds.getPreferredLeader(config.group()),
                 ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES,
@@ -140,8 +146,14 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         periodicCheck = host.getLoop().scheduleRepeatedly(CHECK_INTERVAL_MILLIS, () -> {
             followClusterFile();
             losses.logChange();
+            losses.updateShardCheck();
             placement.sendHeartbeat(Integer.MAX_VALUE, null);
         });
+    }
+
+    private boolean hasRecentAppend() {
+        return getGroupUseMillis()
+                > context.clusterClock().findMillis().orElse(Long.MAX_VALUE) - Leases.DURATION_MILLIS;
     }
 
     private long getGroupUseMillis() {
@@ -220,6 +232,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         } else {
             context.shardAddresses().deliverMessage(senderNodeId, message, dispatcher);
         }
+    }
+
+    private void onMember(Member member) {
+        host.getDirectory().putMember(member);
+        context.shardAddresses().setFailureDomain(member.nodeId(), member.failureDomain());
     }
 
     /** A group's leader knows the owners of its own streams. For all other shards, the placement table has them. */

@@ -11,10 +11,13 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.replacement.NodeReport;
 import dev.untaint.core.replacement.Replacement;
+import dev.untaint.core.replacement.ReplacementConfirmation;
 import dev.untaint.core.replacement.ReplacementPlanner;
 import dev.untaint.core.replacement.ReplacementTable;
+import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,7 @@ public final class ReplacementMonitor implements AutoCloseable {
     private static final long OWNER_TIMEOUT_MILLIS = 5_000;
 
     private final String nodeName;
+    private final Path dataDirectory;
     private final ReplacementFile tableFile;
     private final ClusterFileWatcher watcher;
     private @Nullable NodeProber prober;
@@ -47,9 +51,11 @@ public final class ReplacementMonitor implements AutoCloseable {
     private Map<String, NodeReport> lastReports = Map.of();
     private volatile ReplacementTable table;
     private volatile List<String> unreachableNames = List.of();
+    private volatile long lastUseMillis;
 
     public ReplacementMonitor(Path clusterFile, NodeConfig node) throws IOException {
         nodeName = node.name();
+        dataDirectory = node.dataDirectory();
         tableFile = new ReplacementFile(node.dataDirectory());
         table = tableFile.readTable();
         watcher = ClusterFileWatcher.start(clusterFile, _ -> {});
@@ -66,7 +72,8 @@ public final class ReplacementMonitor implements AutoCloseable {
 
     /** {@code isReady} refers to the role that the node has under {@code appliedTable}. */
     public NodeReport createReport(boolean isReady, ReplacementTable appliedTable) {
-        return new NodeReport(watcher.getCurrent().clusterId(), nodeName, isReady, unreachableNames, appliedTable);
+        return new NodeReport(
+                watcher.getCurrent().clusterId(), nodeName, isReady, unreachableNames, appliedTable, lastUseMillis);
     }
 
     /** Does nothing in a cluster without spares. {@code replicas} is null unless the node runs any. */
@@ -86,7 +93,11 @@ public final class ReplacementMonitor implements AutoCloseable {
         unreachableNames = targets.keySet().stream()
                 .filter(name -> !reports.containsKey(name))
                 .toList();
-        lastReports = reports;
+        lastUseMillis =
+                RaftReplica.readLastUseMillis(dataDirectory.resolve(NodeReplicas.getGroupName(getGroup(cluster))));
+        lastReports = new HashMap<>(reports);
+        // In the first round, this node does not listen yet.
+        lastReports.put(nodeName, createReport(false, probedTable));
         mergeTable(reports.values().stream()
                 .filter(report -> isTrusted(report, cluster))
                 .map(NodeReport::table)
@@ -109,12 +120,15 @@ public final class ReplacementMonitor implements AutoCloseable {
      */
     public boolean isConfirmedByPeer(String spareName, ReplacementTable claimedTable) {
         Replacement replacement = claimedTable.findBySpare(spareName);
-        return replacement != null
-                && getClusterFile(claimedTable).getLogNodes(NodeIds.getGroup(replacement.nodeId())).stream()
-                        .filter(peer -> !peer.name().equals(spareName))
-                        .map(peer -> lastReports.get(peer.name()))
-                        .anyMatch(report ->
-                                report != null && report.table().replacements().contains(replacement));
+        if (replacement == null) {
+            return false;
+        }
+        List<String> peerNames =
+                getClusterFile(claimedTable).getLogNodes(NodeIds.getGroup(replacement.nodeId())).stream()
+                        .map(LogNodeConfig::name)
+                        .filter(name -> !name.equals(spareName))
+                        .toList();
+        return ReplacementConfirmation.isConfirmed(replacement, peerNames, lastReports.values());
     }
 
     @Override
@@ -130,12 +144,17 @@ public final class ReplacementMonitor implements AutoCloseable {
                 || isConfirmedByPeer(report.name(), report.table());
     }
 
-    private Map<String, NodeConfig> selectTargets(ClusterFile cluster, boolean isLeader) {
-        int group = cluster.getLogNodes().stream()
+    /** An unused spare counts as a node of the metadata group. */
+    private int getGroup(ClusterFile cluster) {
+        return cluster.getLogNodes().stream()
                 .filter(node -> node.name().equals(nodeName))
                 .mapToInt(LogNodeConfig::group)
                 .findFirst()
                 .orElse(NodeIds.METADATA_GROUP);
+    }
+
+    private Map<String, NodeConfig> selectTargets(ClusterFile cluster, boolean isLeader) {
+        int group = getGroup(cluster);
         Map<String, NodeConfig> targets = new LinkedHashMap<>();
         (isLeader ? cluster.getLogNodes() : cluster.getLogNodes(group)).forEach(node -> targets.put(node.name(), node));
         cluster.getLogNodes(NodeIds.METADATA_GROUP).forEach(node -> targets.put(node.name(), node));

@@ -99,6 +99,11 @@ public final class LogNode implements Node {
                 .anyMatch(shortage -> shortage.fromMillis <= toMillis && fromMillis <= shortage.toMillis);
     }
 
+    /** A simulated log node does not follow the placement table, so each process is its own domain by default. */
+    public void setFailureDomain(int processNodeId, String failureDomain) {
+        instance.context().shardAddresses().setFailureDomain(processNodeId, failureDomain);
+    }
+
     public OptionalLong findAgreedTimeMillis() {
         return instance.context().clusterClock().findAgreedMillis();
     }

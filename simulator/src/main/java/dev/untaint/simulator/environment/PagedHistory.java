@@ -3,7 +3,9 @@ package dev.untaint.simulator.environment;
 import dev.untaint.core.history.ForwardingHistory;
 import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.history.StreamPage;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link MemoryHistory} with short pages, so that faults can fall in the middle of a shard's recovery. */
@@ -11,6 +13,7 @@ public final class PagedHistory extends ForwardingHistory implements HistoryWrit
     private static final int PAGE_BYTES = 400;
 
     private final MemoryHistory history;
+    private Set<Integer> discardedStreamIds = Set.of();
 
     public PagedHistory(MemoryHistory history) {
         super(history);
@@ -32,17 +35,27 @@ public final class PagedHistory extends ForwardingHistory implements HistoryWrit
     }
 
     @Override
+    public void setDiscardedStreams(Set<Integer> streamIds) {
+        discardedStreamIds = streamIds;
+    }
+
+    /** A discarded stream reads like one that has never existed. */
+    private int toReadId(int streamId) {
+        return discardedStreamIds.contains(streamId) ? StoredStream.MAX_STREAM_IDS : streamId;
+    }
+
+    @Override
     public void expire(long offset) {
         history.expire(offset);
     }
 
     @Override
     public StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {
-        return history.fetch(shardId, afterPosition, baseCursor, PAGE_BYTES);
+        return history.fetch(toReadId(shardId), afterPosition, baseCursor, PAGE_BYTES);
     }
 
     @Override
     public StreamPage fetchLatest(int shardId, long afterPosition, byte @Nullable [] cursor, int maxBytes) {
-        return history.fetchLatest(shardId, afterPosition, cursor, PAGE_BYTES);
+        return history.fetchLatest(toReadId(shardId), afterPosition, cursor, PAGE_BYTES);
     }
 }

@@ -8,6 +8,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.replay.CorrectedHistories;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Responder.ContainedPeriod;
 import java.util.Arrays;
@@ -86,6 +87,7 @@ final class ContainmentInvariant implements Invariant {
                     sendTimestamps.put(send.childId(), durable.timestamp());
                 } else if (op instanceof Op.Emit emit
                         && attemptTimestamps.containsKey(emit.effectId())
+                        && !step.details().collectWithheldIds().contains(emit.effectId())
                         && startsDuring(
                                 last, durable.timestamp(), Ids.getTimeMillis(emit.effectId()) + emit.delayMillis())
                         && taint.isCertain(
@@ -110,7 +112,10 @@ final class ContainmentInvariant implements Invariant {
 
     /** The joint closure of the principals of {@code periods}, in the records before {@code endTimestamp}. */
     private record Taint(
-            RunRecord run, List<ContainedPeriod> periods, long endTimestamp, Map<Integer, TaintBounds> boundsByEpoch) {
+            RunRecord run,
+            List<ContainedPeriod> periods,
+            long endTimestamp,
+            Map<Integer, List<TaintBounds>> boundsByEpoch) {
         /**
          * Returns whether every trace that may release work between the two timestamps must have found the request.
          *
@@ -118,8 +123,9 @@ final class ContainmentInvariant implements Invariant {
          */
         boolean isCertain(long requestId, boolean hasStarted, long fromTimestamp, long toTimestamp) {
             return IntStream.rangeClosed(getEpoch(fromTimestamp), getEpoch(toTimestamp))
-                    .allMatch(epoch -> {
-                        TaintBounds bounds = boundsByEpoch.computeIfAbsent(epoch, this::computeBounds);
+                    .boxed()
+                    .flatMap(epoch -> boundsByEpoch.computeIfAbsent(epoch, this::computeBounds).stream())
+                    .allMatch(bounds -> {
                         long awaitedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
                         return bounds.isCertainMember(
                                 requestId, Math.max(fromTimestamp, bounds.findEndTimestamp(awaitedId)));
@@ -134,20 +140,24 @@ final class ContainmentInvariant implements Invariant {
             return epoch;
         }
 
-        private TaintBounds computeBounds(int epoch) {
-            List<DurableRecord> steps = run.getDurableState().getRecords().stream()
-                    .filter(durable -> durable.timestamp() < endTimestamp
-                            && durable.record() instanceof StreamRecord.Step step
-                            && run.model().getRemovalEpoch(step.request().id()) > epoch)
+        /** Returns the bounds for each set of pins that may be in force. */
+        private List<TaintBounds> computeBounds(int epoch) {
+            List<DurableRecord> steps = run
+                    .model()
+                    .listSteps(run.getDurableState().getRecords(), epoch)
+                    .stream()
+                    .filter(durable -> durable.timestamp() < endTimestamp)
                     .toList();
             Set<Long> honestIds = findHonestIds(epoch);
             // The joint run also has the containments that are not reported to be in force yet.
             List<ContainedPeriod> traced = periods.size() > 1 ? run.responder().getPeriods() : periods;
-            return new TaintBounds(
-                    steps,
-                    request -> hasPrincipal(traced, request),
-                    request -> !honestIds.contains(request.id())
-                            && periods.stream().anyMatch(period -> isInRange(period, request)));
+            return run.histories().listPossiblePins(epoch).stream()
+                    .map(pins -> new TaintBounds(
+                            CorrectedHistories.removePinnedOps(steps, pins),
+                            request -> hasPrincipal(traced, request),
+                            request -> !honestIds.contains(request.id())
+                                    && periods.stream().anyMatch(period -> isInRange(period, request))))
+                    .toList();
         }
 
         /** Returns what the repairs up to {@code epoch} have excluded, with its descendants and resubmissions. */

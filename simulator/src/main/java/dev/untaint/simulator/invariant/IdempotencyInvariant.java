@@ -7,6 +7,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * that a repair undid before its end. A later run withholds an emit for each effect that was attempted.
  */
 final class IdempotencyInvariant implements Invariant {
-    private record EmitTarget(ServiceKey key, String type) {}
+    private record EmitTarget(ServiceKey key, String type, long payload) {}
 
     @Override
     public String getPromise() {
@@ -70,6 +71,7 @@ final class IdempotencyInvariant implements Invariant {
                     .filter(steps -> !mayRunAnew(run, steps))
                     .forEach(steps -> report.accept(key + " ran again after " + steps.getFirst()));
             checkEffects(key, runs.values(), attemptedIds, report);
+            checkChangedEffects(run, key, runs.values(), report);
         });
     }
 
@@ -84,6 +86,55 @@ final class IdempotencyInvariant implements Invariant {
                 .map(last -> last.outcome() == Outcome.UNAVAILABLE
                         && steps.stream().noneMatch(DurabilityInvariant::hasOutputs))
                 .orElseGet(() -> run.model().isMember(requestId));
+    }
+
+    /**
+     * Whatever its payload, an emit is executed only in place of an earlier effect that was reversed, or once every
+     * attempted one of its key and type has an emit.
+     */
+    private static void checkChangedEffects(
+            RunRecord run, String key, Collection<List<DurableRecord>> runs, Consumer<String> report) {
+        List<EffectRow> rows = runs.size() > 1 ? EffectRow.listAll(run) : List.of();
+        Map<List<String>, List<Long>> earlierIds = new HashMap<>();
+        for (List<DurableRecord> records : runs) {
+            Map<List<String>, List<Long>> newIds = new HashMap<>();
+            for (DurableRecord durable : records) {
+                var step = (StreamRecord.Step) durable.record();
+                for (Op op : step.ops()) {
+                    if (op instanceof Op.Emit emit
+                            && !step.details().collectWithheldIds().contains(emit.effectId())) {
+                        List<String> target = List.of(durable.shard().service(), step.key(), emit.type());
+                        List<Long> ids = newIds.computeIfAbsent(target, _ -> new ArrayList<>());
+                        ids.add(emit.effectId());
+                        if (step.details().keyedRun() != null
+                                && !allowsNewEffects(
+                                        earlierIds.getOrDefault(target, List.of()),
+                                        ids.size(),
+                                        rows,
+                                        durable.timestamp())) {
+                            report.accept(key + " repeats an attempted effect with any payload in " + durable);
+                        }
+                    }
+                }
+            }
+            newIds.forEach((target, ids) ->
+                    earlierIds.computeIfAbsent(target, _ -> new ArrayList<>()).addAll(ids));
+        }
+    }
+
+    private static boolean allowsNewEffects(List<Long> earlierIds, int newCount, List<EffectRow> rows, long timestamp) {
+        Set<Long> unpairedIds = new HashSet<>(earlierIds);
+        int reversedCount = 0;
+        for (EffectRow row : rows) {
+            if (row.timestamp() <= timestamp && earlierIds.contains(row.effectId())) {
+                reversedCount += row.status().isReversed() ? 1 : 0;
+                if (row.status().isReversed()
+                        || (row.pairing() != null && row.pairing().emit() != null)) {
+                    unpairedIds.remove(row.effectId());
+                }
+            }
+        }
+        return unpairedIds.isEmpty() || newCount <= reversedCount;
     }
 
     private static void checkEffects(
@@ -102,9 +153,10 @@ final class IdempotencyInvariant implements Invariant {
                                 .count(),
                         Long::sum);
                 for (Op op : step.ops()) {
-                    // All simulated effects of one type have the same payload.
-                    if (op instanceof Op.Emit emit && attemptedIds.contains(emit.effectId())) {
-                        var target = new EmitTarget(serviceKey, emit.type());
+                    if (op instanceof Op.Emit emit
+                            && attemptedIds.contains(emit.effectId())
+                            && !step.details().collectWithheldIds().contains(emit.effectId())) {
+                        var target = new EmitTarget(serviceKey, emit.type(), EffectType.decodePayload(emit.payload()));
                         attemptedCounts.merge(target, 1, Integer::sum);
                         if (withheldCount < earlierCounts.getOrDefault(target, 0)) {
                             report.accept(key + " repeats an attempted effect in " + durable);

@@ -15,8 +15,9 @@ public interface Invariant {
             new ExactlyOnceInvariant(),
             new AtomicVisibilityInvariant(),
             new EffectInvariant(),
-            new ContainmentInvariant(),
-            new ResubmissionInvariant());
+            new PairingInvariant(),
+            new ReplayInvariant(),
+            new ContainmentInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */
     String getPromise();

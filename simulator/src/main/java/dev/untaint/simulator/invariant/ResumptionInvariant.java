@@ -1,16 +1,11 @@
 package dev.untaint.simulator.invariant;
 
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.ClientRequest;
-import dev.untaint.simulator.workload.Instruction;
-import dev.untaint.simulator.workload.Program;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,7 +27,7 @@ final class ResumptionInvariant implements Invariant {
     public void check(RunRecord run, Consumer<String> report) {
         Map<StepId, StreamRecord.Step> steps = new HashMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            if (!step.callPath().equals(Rerun.SENDER_PATH)
+            if (!step.isEffectResult()
                     && steps.put(
                                     new StepId(
                                             step.request().id(),
@@ -44,15 +39,9 @@ final class ResumptionInvariant implements Invariant {
             }
         });
         run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
-        run.forEachOp(Op.Send.class, (step, send) -> {
-            RequestInfo child = step.request().createChild(send.childId());
-            if (!run.model().isMember(child.id())
-                    && run.model().getClosures().stream()
-                            .noneMatch(closure -> closure.selector().matches(child))) {
-                new ProgramCheck(steps, child.id(), report)
-                        .checkCall("", run.calls().decode(send.input()).program());
-            }
-        });
+        SentChild.listAll(run.getDurableState()).stream()
+                .filter(child -> run.model().getClosures().stream().noneMatch(child::isRemovedBy))
+                .forEach(child -> checkComplete(run, child.request().id(), report));
         // A client's command does not wait for a deployment, nor without a limit for a query handler.
         Set<Long> exemptIds = steps.values().stream()
                 .filter(step -> step.details().suspensions().stream()
@@ -64,46 +53,14 @@ final class ResumptionInvariant implements Invariant {
         for (ClientRequest request : run.acknowledgedRequests()) {
             if (request.getIdempotencyKey() != null
                     && !exemptIds.contains(request.getResponse().requestId())) {
-                new ProgramCheck(steps, request.getResponse().requestId(), report).checkCall("", request.getProgram());
+                checkComplete(run, request.getResponse().requestId(), report);
             }
         }
     }
 
-    private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
-        /** Returns whether the call has succeeded. */
-        boolean checkCall(String path, Program program) {
-            int stepIndex = 0;
-            int calleeCount = 0;
-            for (Instruction instruction : program.instructions()) {
-                switch (instruction) {
-                    case Instruction.Compute _ -> {}
-                    case Instruction.Sleep _ -> stepIndex++;
-                    case Instruction.Fail _ -> {
-                        return false;
-                    }
-                    case Instruction.Call(List<Program> callees, boolean ignoresFailures) -> {
-                        boolean succeeded = true;
-                        for (Program callee : callees) {
-                            succeeded &= checkCall((path.isEmpty() ? "" : path + ".") + calleeCount++, callee);
-                        }
-                        if (!succeeded && !ignoresFailures) {
-                            return false;
-                        }
-                        stepIndex++;
-                    }
-                    case Instruction.FieldAccess _, Instruction.Send _, Instruction.Emit _ -> {
-                        StepId id = new StepId(requestId, path, stepIndex);
-                        StreamRecord.Step step = steps.get(id);
-                        if (step == null) {
-                            report.accept(id + " never ran");
-                        }
-                        if (step == null || step.details().callOutcome() != null) {
-                            return step != null && step.details().callOutcome() == Outcome.OK;
-                        }
-                    }
-                }
-            }
-            return true;
+    private static void checkComplete(RunRecord run, long requestId, Consumer<String> report) {
+        if (!run.histories().isComplete(requestId)) {
+            report.accept("a step of request " + requestId + " never ran, or not as its program says");
         }
     }
 }

@@ -5,6 +5,8 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;
@@ -42,6 +44,7 @@ public final class Administrator {
     private final Set<List<?>> shardStates = new HashSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
+    private final Set<Long> confirmedRepairIds = new HashSet<>();
     private int pendingCount;
 
     public Administrator(Cluster cluster) {
@@ -64,10 +67,29 @@ public final class Administrator {
      * @param onCreated gets the repair's id
      */
     public void createRepair(LongFunction<Selector> createSelector, boolean isApplied, Consumer<Long> onCreated) {
+        createRepair(RepairKind.REMOVE, createSelector, 0, List.of(), isApplied, onCreated);
+    }
+
+    /** Creates a repair of any kind. {@code targetRepairId} is that of a resubmit or a revert, and else 0. */
+    public void createRepair(
+            RepairKind kind,
+            LongFunction<Selector> createSelector,
+            long targetRepairId,
+            List<Pin> pins,
+            boolean isApplied,
+            Consumer<Long> onCreated) {
         String idempotencyKey = "repair-" + getCreatedCount();
         submissionMillis.put(idempotencyKey, events.getMillis());
-        LongFunction<MetadataCommand> createCommand = timeMillis ->
-                new MetadataCommand.Create(createSelector.apply(timeMillis), isApplied, idempotencyKey, 0, timeMillis);
+        LongFunction<MetadataCommand> createCommand = timeMillis -> new MetadataCommand.Create(
+                createSelector.apply(timeMillis),
+                "",
+                isApplied,
+                idempotencyKey,
+                0,
+                timeMillis,
+                kind,
+                targetRepairId,
+                pins);
         new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
     }
 
@@ -85,9 +107,27 @@ public final class Administrator {
         events.schedule(delayMicros, new Submission(_ -> command, _ -> {}));
     }
 
+    /** Runs {@code action} later. Until then, it counts as a pending command. */
+    void scheduleAction(long delayMicros, Runnable action) {
+        pendingCount++;
+        events.schedule(delayMicros, () -> {
+            pendingCount--;
+            action.run();
+        });
+    }
+
     /** Returns the simulated time at which the administrator first asked for {@code repair}. */
     public long getSubmissionMillis(Repair repair) {
         return Objects.requireNonNull(submissionMillis.get(repair.idempotencyKey()));
+    }
+
+    /** Returns whether {@code repair} has stopped, as it would keep marked writes. The next poll confirms that. */
+    public static boolean needsConfirmation(Repair repair) {
+        return repair.state() instanceof Repair.Unapplied(String reason) && reason.contains("was not confirmed");
+    }
+
+    public boolean hasConfirmed(long repairId) {
+        return confirmedRepairIds.contains(repairId);
     }
 
     public int getCreatedCount() {
@@ -108,6 +148,12 @@ public final class Administrator {
 
     private void pollStatuses() {
         events.schedule(POLL_MICROS, this::pollStatuses);
+        for (Repair repair : cluster.getDurableState().getRepairs()) {
+            if (needsConfirmation(repair)) {
+                confirmedRepairIds.add(repair.id());
+                submitAfter(0, new MetadataCommand.Apply(repair.id(), Long.MAX_VALUE, true));
+            }
+        }
         for (LogNode node : cluster.getMetadataNodes()) {
             List<RepairStatus> statuses =
                     isLeading(node) ? node.getCoordinator().listStatuses() : List.of();

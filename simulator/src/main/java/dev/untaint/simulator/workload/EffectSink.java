@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** The outside world. It records each attempt to execute or compensate an effect, and answers after a delay. */
 public final class EffectSink {
     /** An attempt; {@code timestamp} is the logical time at which the shard started it. */
-    public record Delivery(long effectId, boolean isCompensation, boolean isSuccessful, long timestamp) {}
+    public record Delivery(long effectId, long payload, boolean isCompensation, boolean isSuccessful, long timestamp) {}
 
     private final EventQueue events;
     private final List<Delivery> deliveries = new ArrayList<>();
@@ -27,9 +27,14 @@ public final class EffectSink {
         return deliveries;
     }
 
-    void deliver(long effectId, boolean isCompensation, SimulatedProcess process, Consumer<Boolean> onCompletion) {
+    void deliver(
+            long effectId,
+            long payload,
+            boolean isCompensation,
+            SimulatedProcess process,
+            Consumer<Boolean> onCompletion) {
         var delivery = new Delivery(
-                effectId, isCompensation, !events.drawBoolean(failureProbability), events.createTimestamp());
+                effectId, payload, isCompensation, !events.drawBoolean(failureProbability), events.createTimestamp());
         events.log(delivery::toString);
         deliveries.add(delivery);
         process.executeAfter(events.drawMicros(0.5, 700), () -> onCompletion.accept(delivery.isSuccessful()));

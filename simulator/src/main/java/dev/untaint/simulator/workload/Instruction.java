@@ -3,7 +3,10 @@ package dev.untaint.simulator.workload;
 import dev.untaint.core.record.Value;
 import java.util.List;
 
-/** One instruction of a {@link Program}. */
+/**
+ * One instruction of a {@link Program}. A call has a register, to which each read adds its result. A callee or a child
+ * starts with that value, a call returns it, and the caller's becomes the sum of the replies.
+ */
 public sealed interface Instruction {
     /** An instruction that reads or writes the fields of the program's key. */
     sealed interface FieldAccess extends Instruction {}
@@ -24,7 +27,11 @@ public sealed interface Instruction {
 
     record Send(Program child, long delayMillis) implements Instruction {}
 
-    record Emit(EffectType type, long delayMillis) implements Instruction {}
+    record Emit(EffectType type, long delayMillis, long payload) implements Instruction {
+        public Emit(EffectType type, long delayMillis) {
+            this(type, delayMillis, 0);
+        }
+    }
 
     /** Runs {@code callees} in parallel. Unless it {@code ignoresFailures}, a failure fails the caller too. */
     record Call(List<Program> callees, boolean ignoresFailures) implements Instruction {}
@@ -38,4 +45,31 @@ public sealed interface Instruction {
     record Compute(long maxMicros) implements Instruction {}
 
     record Fail() implements Instruction {}
+
+    record Return() implements Instruction {}
+
+    record Load(long number) implements Instruction {}
+
+    /** Replaces the register with its remainder. */
+    record Reduce(long modulus) implements Instruction {}
+
+    /** Runs the option whose index is the register, modulo their number. */
+    record Choose(List<List<Instruction>> options) implements Instruction {}
+
+    /** Runs {@code instruction} with the register added to its value, delta, argument, threshold or payload. */
+    record PlusRegister(Instruction instruction) implements Instruction {}
+
+    /** Adds a small number from {@code source} to the register. */
+    record ReadInput(Source source) implements Instruction {
+        public enum Source {
+            NOW,
+            RANDOM,
+            REQUEST_ID,
+            /** What the last send or emit of an earlier step returned. */
+            LAST_ID
+        }
+    }
+
+    /** Reads an absent field whose name differs between versions of the code, or else between executions. */
+    record Diverge(boolean dependsOnVersion) implements Instruction {}
 }

@@ -1,15 +1,16 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Value;
-import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.StepDriver;
+import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,27 +20,29 @@ public record ProgramService(
         EffectSink sink,
         SimulatedProcess process,
         Set<ServiceOperation> operations,
-        BooleanSupplier isResubmittable)
+        Deployment deployment)
         implements ServiceCode {
-    @Override
-    public @Nullable HandlerInfo findHandler(String name) {
-        if (process.isOutdated() && name.equals(Program.COMMAND_HANDLER)) {
-            return null;
-        }
-        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, isResubmittable.getAsBoolean());
-    }
+    /** Adds its input to a field. It gets the results of effects, on their keys, and what reconcilers send. */
+    static final Program BOOKING = Program.createCommand(
+            new ServiceKey(ClusterOptions.getServiceName(0), "k0"),
+            new Instruction.PlusRegister(new Instruction.Add("b", 1)));
 
     @Override
-    public ServiceTraits getTraits() {
-        return new ServiceTraits(
-                isResubmittable.getAsBoolean() ? List.of(Program.COMMAND_HANDLER) : List.of(),
-                List.of(Program.QUERY_HANDLER),
-                List.of(ServiceOperation.KEEP_MAXIMUM.name()));
+    public @Nullable HandlerInfo findHandler(String name) {
+        if (process.isOutdated() && deployment.mayLackHandler() && name.equals(Program.COMMAND_HANDLER)) {
+            return null;
+        }
+        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, deployment.isReplayable(name));
     }
 
     @Override
     public Execution createExecution(Invocation invocation) {
-        return new ProgramExecution(registry, process, invocation);
+        return new ProgramExecution(registry, deployment, process, invocation);
+    }
+
+    @Override
+    public void runHandler(Invocation invocation, StepDriver driver) {
+        driver.runExecution(new ProgramInterpreter(registry, deployment, deployment.getVersion(), invocation));
     }
 
     @Override
@@ -54,7 +57,40 @@ public record ProgramService(
 
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-        sink.deliver(effectId, false, process, onCompletion);
+        sink.deliver(effectId, EffectType.decodePayload(payload), false, process, onCompletion);
+    }
+
+    @Override
+    public @Nullable ResultHandler findResultHandler(String type) {
+        return EffectType.valueOf(type) == EffectType.CHARGE
+                ? new ResultHandler(BOOKING.target().service(), Program.COMMAND_HANDLER)
+                : null;
+    }
+
+    @Override
+    public void executeEffectWithResult(
+            long effectId, String type, byte[] payload, Consumer<Optional<byte[]>> onCompletion) {
+        byte[] result = registry.encode(BOOKING, EffectType.decodePayload(payload));
+        executeEffect(
+                effectId,
+                type,
+                payload,
+                succeeded -> onCompletion.accept(Optional.of(result).filter(_ -> succeeded)));
+    }
+
+    @Override
+    public Set<String> getReconciledTypes() {
+        return process.isOutdated() ? Set.of() : Set.of(EffectType.TRANSFER.name());
+    }
+
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        return new ReconcilerExecution(registry, change);
+    }
+
+    @Override
+    public List<String> getPinnedFields() {
+        return deployment.getPinnedFields();
     }
 
     @Override
@@ -69,6 +105,6 @@ public record ProgramService(
 
     @Override
     public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-        sink.deliver(effectId, true, process, onCompletion);
+        sink.deliver(effectId, EffectType.decodePayload(payload), true, process, onCompletion);
     }
 }

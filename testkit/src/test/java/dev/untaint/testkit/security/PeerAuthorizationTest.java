@@ -161,10 +161,6 @@ class PeerAuthorizationTest {
                     null,
                     0,
                     Outcome.OK);
-            peer.sendMessage(new StreamMessage.KeyWritesLookup(1, 0, 0, List.of("private")));
-            assertThat(peer.receiveMessage(StreamMessage.KeyWritesResult.class).writesByKey())
-                    .containsExactly(List.of());
-
             peer.sendMessage(createAppend(opened, RandomValues.encodeRecords(step), 1));
             peer.receiveMessage(StreamMessage.AppendAck.class);
             peer.sendMessage(new StreamMessage.Fetch(1, 0, null));
@@ -200,7 +196,7 @@ class PeerAuthorizationTest {
         byte[] script = formatSet("forged").getBytes(UTF_8);
         var forward = new CallMessage.Forward(1, "guarded", "command", "admin", TraceId.NONE, script, null);
         var invoke = new CallMessage.Invoke(
-                2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1, 0);
+                2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1, 0, false);
         int peerId = file.getNode("s1-0").getNodeId();
         try (TestPeer peer = TestPeer.connectAs(file, "s1-0", "s0-0")) {
             peer.sendMessage(forward);

@@ -17,6 +17,13 @@ function describeEffects(changes) {
     : `Effects known to be irreversible: ${formatCount(irreversibleCount)}. Effects not evaluated: ${formatCount(unevaluatedCount)} (${changes.incomplete_reasons.join("; ")}).`;
 }
 
+/** @param {Api.Repair} repair */
+function describePinnedWrites({ marked_pinned_writes: writeCount }) {
+  return writeCount > 0
+    ? `You confirm that pinned fields keep ${formatQuantity(writeCount, "write")} of the marked requests. `
+    : "";
+}
+
 /**
  * @param {RepairContext} context @param {import("../../lib/review.js").Review} review
  * @param {Api.RequestSummary} requests @param {Api.ChangeSummary} changes
@@ -32,10 +39,17 @@ function createApplyForm({ repair, path }, { requestCount: reviewedCount, defaul
       description:
         `This undoes ${formatQuantity(requests.total, "request")}, or up to ${formatCount(bound)} with live traffic, and changes about ` +
         `${formatQuantity(changes.total, "field")}. ${describeEffects(changes)} ` +
+        (repair.replay
+          ? `It restores ${formatCount(repair.replay.restored_requests)} and runs ${formatQuantity(repair.replay.rerun_requests, "request")} again. Effects that were executed with another payload: ${formatCount(countEffects(changes, "changed"))}. New effects that will be held: ${formatCount(countEffects(changes, "held"))}. `
+          : "") +
+        describePinnedWrites(repair) +
         "A committed repair cannot be cancelled.",
       confirmLabel: "Apply the repair",
       async onConfirm() {
-        await postJson(`${path}/apply`, { max_tainted_requests: bound });
+        await postJson(`${path}/apply`, {
+          max_tainted_requests: bound,
+          keep_pinned_writes: repair.marked_pinned_writes > 0,
+        });
         // A small repair is done before the next poll.
         recordRepairState({ id: repair.id, state: "staging" });
       },
@@ -57,7 +71,7 @@ function createApplyForm({ repair, path }, { requestCount: reviewedCount, defaul
     onSubmit: confirmApply,
   });
   // With other totals, patchContent replaces the form and its listener.
-  form.dataset.totals = `${reviewedCount} ${requests.total} ${changes.total} ${describeEffects(changes)}`;
+  form.dataset.totals = `${reviewedCount} ${requests.total} ${changes.total} ${describeEffects(changes)} ${repair.marked_pinned_writes}`;
   return form;
 }
 

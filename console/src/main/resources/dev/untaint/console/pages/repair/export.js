@@ -15,6 +15,18 @@ const REPORTS = [
     title: "Undone legitimate requests",
     content: "The requests that were not marked, with handler, principal and input.",
   },
+  { name: "replayed", title: "Replayed requests", content: "Every request that a replay runs again or restores." },
+  {
+    name: "responses",
+    title: "Responses",
+    content: "The replayed requests whose outcome or output changes, with both.",
+  },
+  {
+    name: "stopped",
+    title: "Stopped requests",
+    content: "The honest requests that a replay removes, with reason and pass.",
+  },
+  { name: "pinned-writes", title: "Pinned writes", content: "The writes of removed requests that pins keep." },
   { name: "changes", title: "Changes", content: "Every changed field, before and after." },
   { name: "effects", title: "Effects", content: "Every effect, with its payload and status." },
   { name: "violations", title: "Broken rules", content: "The keys that break a rule of their service." },

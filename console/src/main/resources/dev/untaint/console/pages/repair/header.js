@@ -6,9 +6,11 @@ import { createElement } from "../../ui/dom.js";
 import { createButton } from "../../ui/forms.js";
 import { createBadge, createNotice, createToolbar } from "../../ui/layout.js";
 import { createLink, formatCount, formatQuantity, renderPrincipalLink, renderText, renderTime } from "../../ui/text.js";
+import { createRestoreButtons } from "./plan.js";
 
 /** @param {Api.Repair} repair @returns {Content} */
-export function describeSelector({ selector }) {
+export function describeSelector({ selector, target_repair_id: targetId }) {
+  if (targetId) return ["Restores requests of ", createLink(`repair ${targetId}`, `/repairs/${targetId}`)];
   if (!selector) return null;
   return [
     selector.principal !== null && ["Principal ", renderPrincipalLink(selector.principal), ", "],
@@ -39,6 +41,7 @@ export function renderHeader(repair, isOperator, tabName) {
   cancelButton.dataset.planned = String(state === "planned");
   const actions = isOperator && [
     isCancellable && cancelButton,
+    state === "done" && createRestoreButtons(id),
     state === "planned" &&
       tabName !== "apply" &&
       createLink("Continue to apply", `/repairs/${id}/apply`, {}, "button primary"),
@@ -49,11 +52,23 @@ export function renderHeader(repair, isOperator, tabName) {
     createElement(
       "span",
       {},
-      `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} tainted${isCancellable ? " so far" : ""}`,
+      `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} ${repair.replay ? `removed, ${formatCount(repair.replay.rerun_requests)} run again` : "tainted"}${isCancellable ? " so far" : ""}`,
     );
   return [
-    createElement("div", { class: "status-line" }, createBadge(state), size, createToolbar(actions)),
-    createElement("p", { class: "muted" }, describeSelector(repair)),
+    createElement(
+      "div",
+      { class: "status-line" },
+      createBadge(state),
+      repair.mode && createBadge(repair.mode),
+      size,
+      createToolbar(actions),
+    ),
+    createElement(
+      "p",
+      { class: "muted" },
+      describeSelector(repair),
+      repair.pins?.map((pin) => [". Pins ", renderText(pin)]),
+    ),
     reason &&
       createNotice(
         state === "planned" ? "danger" : "info",

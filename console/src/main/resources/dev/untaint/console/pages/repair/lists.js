@@ -15,8 +15,24 @@ import {
 import { createLink, renderValue } from "../../ui/text.js";
 
 const SERVICE_FILTER = { name: "service", label: "Service" };
-const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible", "unknown", "not_evaluated"];
-const FINAL_EFFECT_STATUSES = ["cancelled", "compensated", "irreversible", "unknown", "compensation_failed"];
+const PAIRED_EFFECT_STATUSES = ["unchanged", "replaced", "changed", "held"];
+const PLANNED_EFFECT_STATUSES = [
+  "pending",
+  "compensable",
+  "irreversible",
+  "unknown",
+  "not_evaluated",
+  ...PAIRED_EFFECT_STATUSES,
+];
+const FINAL_EFFECT_STATUSES = [
+  "cancelled",
+  "compensated",
+  "irreversible",
+  "unknown",
+  "compensation_failed",
+  ...PAIRED_EFFECT_STATUSES,
+  "reconciliation_failed",
+];
 
 /** @template Row @param {string} path @param {(row: Row) => Query} getQuery @returns {Column<Row>} */
 function createExplainColumn(path, getQuery) {
@@ -47,7 +63,10 @@ export function renderRequestsTab(context) {
         defaultBound: Number(page.default_max_tainted_requests),
       }),
   });
-  return createCard("Requests", "Marked requests were selected. Tainted ones depended on them. Both are undone.", list);
+  const description = context.repair.replay
+    ? "The requests that the replay removes. Tainted ones are stopped, or are child requests that are no longer sent."
+    : "Marked requests were selected. Tainted ones depended on them. Both are undone.";
+  return createCard("Requests", description, list);
 }
 
 /** @param {RepairContext} context */
@@ -83,7 +102,7 @@ export function renderEffectsTab(context) {
     emptyText: "The requests emitted no effect.",
   });
   const description = isCommitted
-    ? "Irreversible, unknown and failed effects are on the worklist."
+    ? "Irreversible, unknown, changed, held and failed effects are on the worklist."
     : "The repair cancels pending effects and compensates compensable ones. Irreversible ones go on the worklist.";
   return createCard("Effects", description, list);
 }

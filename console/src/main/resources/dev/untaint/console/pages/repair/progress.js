@@ -62,8 +62,6 @@ function renderProgress(repair, path) {
       ? createNotice(
           "success",
           "The repair is done. Next, ",
-          createLink("resubmit legitimate requests", `${path}/resubmit`),
-          ", ",
           createLink("sign off the worklist", `${path}/worklist`),
           " and ",
           createLink("lift the containment", "/contain"),
@@ -71,7 +69,8 @@ function renderProgress(repair, path) {
         )
       : renderEstimate(repair),
     createDescriptionList("properties", {
-      "Tainted requests": formatCount(repair.tainted_requests),
+      [repair.replay ? "Removed requests" : "Tainted requests"]: formatCount(repair.tainted_requests),
+      "Requests run again": repair.replay != null && formatCount(repair.replay.rerun_requests),
       Maximum: repair.max_tainted_requests != null && formatCount(repair.max_tainted_requests),
       "Changed fields": formatCount(repair.changed_fields),
       "Longest delay of a call": isDone && `${formatCount(repair.longest_hold_millis)} ms`,

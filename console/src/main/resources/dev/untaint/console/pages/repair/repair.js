@@ -3,13 +3,14 @@
 import { recordRepairState } from "../../charts/throughput.js";
 import { getJson } from "../../lib/api.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
-import { createElement } from "../../ui/dom.js";
+import { createElement, replaceContent } from "../../ui/dom.js";
 import { createEmptyState, createLoadingState } from "../../ui/layout.js";
 import { renderText } from "../../ui/text.js";
 import { renderApplyTab } from "./apply.js";
 import { renderExplainTab } from "./explain.js";
 import { renderExportTab } from "./export.js";
 import { renderHeader } from "./header.js";
+import { renderPinnedWritesTab, renderResponsesTab, renderStoppedTab } from "./honest.js";
 import {
   renderChangesTab,
   renderEffectsTab,
@@ -17,21 +18,22 @@ import {
   renderRequestsTab,
   renderViolationsTab,
 } from "./lists.js";
-import { renderResubmitTab } from "./resubmit.js";
 import { renderSummaryTab } from "./summary.js";
 import { renderWorklistTab } from "./worklist.js";
 
-/** @type {{name: string, label: string, render: (context: RepairContext) => Content, needsDone?: boolean}[]} */
+/** @type {{name: string, label: string, render: (context: RepairContext) => Content, needsDone?: boolean, needsReplay?: boolean}[]} */
 const TABS = [
   { name: "summary", label: "Summary", render: renderSummaryTab },
   { name: "requests", label: "Requests", render: renderRequestsTab },
+  { name: "responses", label: "Responses", render: renderResponsesTab, needsReplay: true },
+  { name: "stopped", label: "Stopped", render: renderStoppedTab, needsReplay: true },
   { name: "changes", label: "Changes", render: renderChangesTab },
+  { name: "pinned-writes", label: "Pinned writes", render: renderPinnedWritesTab },
   { name: "effects", label: "Effects", render: renderEffectsTab },
   { name: "violations", label: "Broken rules", render: renderViolationsTab },
   { name: "exposed", label: "Exposed queries", render: renderExposedTab },
   { name: "explain", label: "Explain", render: renderExplainTab },
   { name: "apply", label: "Apply", render: renderApplyTab },
-  { name: "resubmit", label: "Resubmit", render: renderResubmitTab, needsDone: true },
   { name: "worklist", label: "Worklist", render: renderWorklistTab, needsDone: true },
   { name: "export", label: "Export", render: renderExportTab },
 ];
@@ -60,10 +62,26 @@ export function renderRepairPage(context) {
   const path = `/repairs/${id}`;
   const currentTab = TABS.find((tab) => tab.name === tabName) ?? TABS[0];
   const slot = createSlot(signal);
+  const navigation = createElement("nav", { class: "tabs", "aria-label": "Repair" });
+  let shownTabCount = 0;
+  /** @param {boolean} isReplay */
+  function showTabs(isReplay) {
+    const tabs = TABS.filter((tab) => isReplay || !tab.needsReplay);
+    if (tabs.length <= shownTabCount) return;
+    shownTabCount = tabs.length;
+    replaceContent(
+      navigation,
+      tabs.map((tab) =>
+        createElement("a", { href: `#${path}/${tab.name}`, "aria-current": tab === currentTab && "page" }, tab.label),
+      ),
+    );
+  }
+  showTabs(Boolean(currentTab.needsReplay));
   let renderedPhase = "";
   /** @param {Api.Repair} repair */
   function renderStatus(repair) {
     recordRepairState(repair);
+    showTabs(Boolean(repair.replay));
     // The reason changes when an apply stops at its bound, which can happen between two polls. The epoch ends the preview.
     const phase = `${getPhase(repair)} ${repair.reason} ${repair.epoch}`;
     if (phase !== renderedPhase) {
@@ -78,9 +96,6 @@ export function renderRepairPage(context) {
     renderStatus,
     (repair) => repair.state !== "cancelled",
   );
-  const links = TABS.map((tab) =>
-    createElement("a", { href: `#${path}/${tab.name}`, "aria-current": tab === currentTab && "page" }, tab.label),
-  );
   return [
     createElement(
       "div",
@@ -88,7 +103,7 @@ export function renderRepairPage(context) {
       createElement("h1", { tabindex: -1 }, "Repair ", renderText(id)),
       status,
     ),
-    createElement("nav", { class: "tabs", "aria-label": "Repair" }, links),
+    navigation,
     slot.element,
   ];
 }

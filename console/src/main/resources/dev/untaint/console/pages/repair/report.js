@@ -6,6 +6,7 @@ import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createButton } from "../../ui/forms.js";
 import { createDescriptionList, createNotice, createToolbar, renderGaps } from "../../ui/layout.js";
 import { createLink, formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
+import { renderPinNotices } from "./honest.js";
 
 /** @param {Api.ChangeSummary} changes @param {string[]} statuses */
 export function countEffects({ effects }, ...statuses) {
@@ -71,6 +72,7 @@ export function createReportView({ signal, path, repair }, render) {
         `${formatQuantity(summary.changes?.violations ?? 0, "key rule")} ${summary.committed ? "broken by this repair" : "would be broken"}. `,
         createLink("Review the keys", `${path}/violations`),
       ),
+    renderPinNotices(summary, path),
     renderGaps("The handlers and writes of some requests are missing", summary.requests),
     renderGaps(
       summary.committed ? "More rules may be broken" : "Some rules, effects and values are not evaluated",

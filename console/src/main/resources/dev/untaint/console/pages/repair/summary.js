@@ -11,6 +11,7 @@ import {
   STATUS_COLUMN,
 } from "../../ui/table.js";
 import { createLink, formatCount, renderHandler, renderText } from "../../ui/text.js";
+import { renderHonestRequests } from "./honest.js";
 import { createReportView } from "./report.js";
 
 /** @param {Api.RequestSummary} requests */
@@ -43,7 +44,7 @@ function renderHandlers({ handlers }, path) {
   const rows = handlers.toSorted((left, right) => right.requests - left.requests || right.writes - left.writes);
   return createCard(
     "Requests by handler",
-    "Requests count root calls. Writes count every call.",
+    "The requests that are removed. They count by their root calls. Writes count every call.",
     createTable(columns, rows, "No request."),
   );
 }
@@ -103,8 +104,9 @@ function renderChangeCounts({ services, effects }, path) {
 /** @param {RepairContext} context */
 export function renderSummaryTab(context) {
   const { path } = context;
-  return createReportView(context, ({ requests, changes, ready }) => [
-    requests && renderSpread(requests),
+  return createReportView(context, ({ requests, changes, honest_requests: honest, ready }) => [
+    honest && renderHonestRequests(honest, context),
+    requests && !context.repair.replay && renderSpread(requests),
     changes && renderChangeCounts(changes, path),
     createColumns(requests && renderHandlers(requests, path), changes && renderTopFields(changes, path)),
     !ready && createLoadingState(requests ? "Counting the exposed queries…" : "Computing the report…"),

@@ -26,6 +26,9 @@ const FILTERS = [
     "irreversible",
     "unknown",
     "compensation_failed",
+    "changed",
+    "held",
+    "reconciliation_failed",
     "changed_effect",
     "compensated_effect",
     "new_effect",
@@ -89,6 +92,25 @@ export function renderWorklistTab(context) {
       : createBadge("open");
   }
 
+  /** @param {Api.WorklistItem} item */
+  function createReleaseButton(item) {
+    /** @param {Record<string, string>} values */
+    async function releaseEffect({ note }) {
+      const body = { effect_ids: [item.effect_id], note };
+      const { released } = await postJson(`${path}/releases`, body).finally(showWorklist);
+      if (released.length === 0) throw new Error("A later repair has cancelled or paired this effect.");
+    }
+    const confirmRelease = () =>
+      openConfirmation({
+        title: `Release effect ${item.effect_id}?`,
+        description: "The service executes it with this payload. That cannot be undone.",
+        fields: [{ name: "note", label: "Why it is released", isRequired: true }],
+        confirmLabel: "Release the effect",
+        onConfirm: releaseEffect,
+      });
+    return createButton("Release", confirmRelease, { subject: `effect ${item.effect_id}` });
+  }
+
   /** @type {Column<Api.WorklistItem>[]} */
   const columns = [
     ...EFFECT_COLUMNS,
@@ -98,6 +120,7 @@ export function renderWorklistTab(context) {
         item.sign_off && renderSignOff(item.sign_off),
         item.later_sign_offs?.map(renderSignOff),
         createSignOffButton({ effect_ids: [item.effect_id] }, 1, `effect ${item.effect_id}`, item.sign_off !== null),
+        context.isOperator && item.status === "held" && item.sign_off === null && createReleaseButton(item),
       ],
     },
   ];
@@ -106,7 +129,7 @@ export function renderWorklistTab(context) {
     slot.show((signal) => [
       createCard(
         "Worklist",
-        "These effects left the system, and a person must follow them up.",
+        "These effects left the system or are held, and a person must follow them up.",
         createAsyncView(
           signal,
           () => getJson(`${path}/summary`, {}, signal),

@@ -21,6 +21,7 @@ public sealed interface ReportBlock
                 ReportBlock.TopFields,
                 ReportBlock.WriteCounts,
                 ReportBlock.ExposedIds,
+                ReportBlock.ResubmittableHandlers,
                 ReportBlock.Gap,
                 ReportBlock.Expiry,
                 ReportBlock.Refusal {
@@ -37,8 +38,9 @@ public sealed interface ReportBlock
         }
     }
 
+    /** {@code sequences} are those of {@code fields} that hand out consecutive numbers. */
     @Tag(1)
-    record TopFields(List<TopField> fields) implements ReportBlock {}
+    record TopFields(List<TopField> fields, List<TopField> sequences) implements ReportBlock {}
 
     @Tag(2)
     record WriteCounts(List<ActivityCell> cells) implements ReportBlock {}
@@ -63,9 +65,16 @@ public sealed interface ReportBlock
     @Tag(5)
     record Refusal(String message) implements ReportBlock {}
 
-    /** An encoded set of queries whose attempts in {@code epoch} read a corrupted value. */
+    /**
+     * An encoded set of queries whose attempts in {@code epoch} read a corrupted value, or reached no client if they
+     * are {@code discarded}. An id has one {@code partition} in all groups, so partitions can be counted separately.
+     */
     @Tag(6)
-    record ExposedIds(int epoch, byte[] ids) implements ReportBlock {}
+    record ExposedIds(int partition, int epoch, boolean discarded, byte[] ids) implements ReportBlock {}
+
+    /** The handlers that one shard declares resubmittable. */
+    @Tag(10)
+    record ResubmittableHandlers(String service, List<String> names) implements ReportBlock {}
 
     /** Reads a part to its end, or throws the error that ends it. */
     static void readAll(InputStream input, Consumer<ReportBlock> sink) throws IOException {

@@ -78,6 +78,8 @@ final class ChangeRows {
             for (StreamRecord.FieldChange change : compensated.changes()) {
                 addChange(shard, compensated.key(), change.field(), change.before(), change.after());
             }
+        } else if (kinds.contains(Kind.EFFECT) && record instanceof StreamRecord.EffectsPaired paired) {
+            PairingRows.writeFinalRows(shard, paired, writer);
         } else if (kinds.contains(Kind.EFFECT)) {
             EffectBatch.forEachStatus(record, status -> {
                 var effect = new FeedItem.MemberEffect(

@@ -2,6 +2,7 @@ package dev.untaint.core.report.change;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.RowBlock.Kind;
@@ -10,6 +11,7 @@ import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.ShardAccess;
+import dev.untaint.core.report.scan.TaskPool;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -45,12 +47,16 @@ public final class ChangeScan {
     private final NavigableSet<TopField> topFields = new TreeSet<>(TopField.ORDER);
     private final Set<ShardInfo> unresponsiveShards = ConcurrentHashMap.newKeySet();
 
+    /** They outlive the tasks, so that a shard gets full batches, and no task waits for its last responses. */
+    private final TaskPool<ChangeRows> writers;
+
     public ChangeScan(GroupClosure source, ClosureScan scan, ShardAccess shards, Set<Kind> kinds, PartOutput output) {
         this.source = source;
         this.scan = scan;
         this.shards = shards;
         this.kinds = EnumSet.copyOf(kinds);
         this.output = output;
+        writers = new TaskPool<>(() -> new ChangeRows(shards, this.kinds, output));
     }
 
     public void run() {
@@ -59,13 +65,16 @@ public final class ChangeScan {
         } else {
             scanPlan();
         }
+        scan.tasks().forEach(writers.listObjects(), writer -> unresponsiveShards.addAll(writer.finish()));
         ChangeRows rows = new ChangeRows(shards, kinds, output);
         unresponsiveShards.stream()
                 .sorted(Comparator.comparingInt(ShardInfo::id))
                 .forEach(shard ->
                         rows.addViolation(shard, null, "not evaluated: " + new ReportBlock.Gap(shard).reason()));
         unresponsiveShards.forEach(shard -> output.addBlock(new ReportBlock.Gap(shard)));
-        output.addBlock(new ReportBlock.TopFields(List.copyOf(topFields)));
+        output.addBlock(new ReportBlock.TopFields(
+                List.copyOf(topFields),
+                topFields.stream().filter(this::isWorthPinning).toList()));
         rows.finish();
     }
 
@@ -73,10 +82,23 @@ public final class ChangeScan {
         return kinds.equals(SUMMARY_KINDS);
     }
 
+    private boolean isWorthPinning(TopField field) {
+        return !scan.closure().pins().contains(new Pin(field.service(), field.field()))
+                && new SequenceCheck(scan, field).isSequence();
+    }
+
+    private void visitKeys(Consumer<ScanTasks.Results<List<ClosurePreview.Field>>> visitor) {
+        if (scan.closure().engineRun() == null) {
+            ClosurePreview.visitKeys(scan, visitor);
+        } else {
+            RevisionPreview.visitKeys(scan, visitor);
+        }
+    }
+
     private void scanRecords() {
         // The replay is first, since only it can exceed the memory budget.
         if (ranksFields() && source.isReplayable()) {
-            ClosurePreview.visitKeys(scan, keys -> keys.forEach(this::rankFields));
+            visitKeys(keys -> keys.forEach(this::rankFields));
         }
         ScanTasks.ChunkBuffer<ShardRecord> records =
                 scan.tasks().createChunkBuffer(chunk -> writeRows(chunk::forEach, ChangeScan::addRecord));
@@ -102,7 +124,12 @@ public final class ChangeScan {
         Consumer<ScanTasks.Results<ClosurePreview.Effect>> effectWriter =
                 effects -> writeRows(effects, ChangeRows::addPlannedEffect);
         if (!kinds.contains(Kind.EFFECT)) {
-            ClosurePreview.visitKeys(scan, keys -> writeRows(keys, this::addPlannedKey));
+            visitKeys(keys -> writeRows(keys, this::addPlannedKey));
+        } else if (scan.closure().engineRun() != null) {
+            unresponsiveShards.addAll(PairingRows.writePlannedRows(scan, shards, output));
+            if (kinds.size() > 1) {
+                visitKeys(keys -> writeRows(keys, this::addPlannedKey));
+            }
         } else if (kinds.size() == 1) {
             ClosurePreview.visitEffects(scan, effectWriter);
         } else {
@@ -116,9 +143,7 @@ public final class ChangeScan {
     }
 
     private <T> void writeRows(ScanTasks.Results<T> results, BiConsumer<ChangeRows, T> action) {
-        ChangeRows rows = new ChangeRows(shards, kinds, output);
-        results.forEach(result -> action.accept(rows, result));
-        unresponsiveShards.addAll(rows.finish());
+        writers.runTask(rows -> results.forEach(result -> action.accept(rows, result)));
     }
 
     private void rankFields(List<ClosurePreview.Field> fields) {

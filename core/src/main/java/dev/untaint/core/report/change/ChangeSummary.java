@@ -1,5 +1,7 @@
 package dev.untaint.core.report.change;
 
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.report.block.CategoryCounts;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.RowBlock;
 import dev.untaint.core.report.block.TopField;
@@ -8,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** The counts of a repair's changed fields, effects and broken rules. */
@@ -17,46 +18,46 @@ public record ChangeSummary(
         List<ServiceFields> services,
         List<EffectCount> effects,
         List<TopField> topFields,
+        List<PinCandidate> pinCandidates,
         long violations) {
     public record ServiceFields(String service, long fields) {}
+
+    /** A top field that hands out consecutive numbers, and is not pinned. */
+    public record PinCandidate(String service, String field, long taintedRequests) {}
 
     public record EffectCount(String service, String type, String status, long count) {}
 
     /** Counts the blocks of all groups by their labels, and passes those with rows on to {@code sink}. */
     public static ChangeSummary build(ReportBlock.Source blocks, Consumer<RowBlock> sink) throws Exception {
-        Map<RowBlock.Category, Long> counts = new HashMap<>();
+        CategoryCounts counts = new CategoryCounts();
+        Map<Pin, Long> countsBySequence = new HashMap<>();
         List<TopField> topFields = new ArrayList<>();
         blocks.forEachBlock(block -> {
-            if (block instanceof ReportBlock.TopFields(List<TopField> fields)) {
+            if (block instanceof ReportBlock.TopFields(List<TopField> fields, List<TopField> sequences)) {
+                sequences.forEach(field -> countsBySequence.merge(
+                        new Pin(field.service(), field.field()), field.taintedRequests(), Long::sum));
                 topFields.addAll(fields);
             } else if (block instanceof RowBlock rows) {
-                counts.merge(rows.category(), (long) rows.rowCount(), Long::sum);
+                counts.add(rows.category(), rows.rowCount());
                 sink.accept(rows);
             }
         });
         return new ChangeSummary(
-                sumCounts(counts, RowBlock.Kind.CHANGE),
-                listCounts(counts, RowBlock.Kind.CHANGE, (labels, count) -> new ServiceFields(labels.get(0), count)),
-                listCounts(
-                        counts,
+                counts.sumCounts(RowBlock.Kind.CHANGE),
+                counts.listCounts(RowBlock.Kind.CHANGE, (labels, count) -> new ServiceFields(labels.get(0), count)),
+                counts.listCounts(
                         RowBlock.Kind.EFFECT,
                         (labels, count) -> new EffectCount(labels.get(0), labels.get(1), labels.get(2), count)),
                 topFields.stream().sorted(TopField.ORDER).limit(TopField.COUNT).toList(),
-                sumCounts(counts, RowBlock.Kind.VIOLATION));
-    }
-
-    private static long sumCounts(Map<RowBlock.Category, Long> counts, RowBlock.Kind kind) {
-        return listCounts(counts, kind, (_, count) -> count).stream().reduce(0L, Long::sum);
-    }
-
-    /** Returns the counts of one kind, in the order of their labels. */
-    private static <T> List<T> listCounts(
-            Map<RowBlock.Category, Long> counts, RowBlock.Kind kind, BiFunction<List<String>, Long, T> convert) {
-        return counts.entrySet().stream()
-                .filter(entry -> entry.getKey().kind() == kind)
-                .sorted(Comparator.comparing(
-                        entry -> String.join("\0", entry.getKey().labels())))
-                .map(entry -> convert.apply(entry.getKey().labels(), entry.getValue()))
-                .toList();
+                countsBySequence.entrySet().stream()
+                        .map(entry -> new PinCandidate(
+                                entry.getKey().service(), entry.getKey().field(), entry.getValue()))
+                        .sorted(Comparator.comparingLong(PinCandidate::taintedRequests)
+                                .reversed()
+                                .thenComparing(PinCandidate::service)
+                                .thenComparing(PinCandidate::field))
+                        .limit(TopField.COUNT)
+                        .toList(),
+                counts.sumCounts(RowBlock.Kind.VIOLATION));
     }
 }

@@ -15,16 +15,19 @@ import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.FieldReplay;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.core.report.scan.TraceResult;
 import dev.untaint.core.report.scan.WrittenCounter;
 import dev.untaint.core.report.scan.WrittenFields;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.NameTable;
+import dev.untaint.core.trace.field.Compensations;
 import dev.untaint.core.trace.field.FieldTable;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.FoldState;
 import dev.untaint.core.trace.read.FieldName;
 import dev.untaint.core.trace.read.TimelinePrefetch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -63,11 +66,13 @@ public final class ClosurePreview {
     private final TraceContext context;
     private final ReportMemory memory;
     private final BudgetedIdSet markedIds;
+    private final @Nullable TraceResult traceResult;
 
     private ClosurePreview(ClosureScan scan, WrittenFields writtenFields) {
         this.writtenFields = writtenFields;
         context = writtenFields.context;
         memory = scan.memory();
+        traceResult = scan.traceResult();
         markedIds = new BudgetedIdSet(memory);
         for (MemberBatch batch : scan.closure().batches()) {
             for (int index = 0; index < batch.size(); index++) {
@@ -79,6 +84,11 @@ public final class ClosurePreview {
     }
 
     public static void visitEffects(ClosureScan scan, Consumer<ScanTasks.Results<Effect>> visitor) {
+        TraceResult traced = scan.traceResult();
+        if (traced != null) {
+            scan.tasks().forEach(createEffectTasks(scan, traced, visitor), Runnable::run);
+            return;
+        }
         scan.tasks()
                 .forEachMemberBatch(
                         scan.closure(),
@@ -92,7 +102,8 @@ public final class ClosurePreview {
      * @throws MemoryBudgetException if the scan's memory has no room for the preview
      */
     public static void visitKeys(ClosureScan scan, Consumer<ScanTasks.Results<List<Field>>> visitor) {
-        visitKeys(scan, new WrittenFields(scan), visitor);
+        TraceResult traced = scan.traceResult();
+        visitKeys(scan, traced == null ? new WrittenFields(scan) : new WrittenFields(scan, traced), visitor);
     }
 
     /** Does the work of {@link #visitEffects} and of {@link #visitKeys}, with one scan of the members' writes. */
@@ -100,9 +111,29 @@ public final class ClosurePreview {
             ClosureScan scan,
             Consumer<ScanTasks.Results<Effect>> effectVisitor,
             Consumer<ScanTasks.Results<List<Field>>> keyVisitor) {
-        var fields = new WrittenFields(
-                scan, task -> effectVisitor.accept(action -> task.loadSteps(createEffectReader(action))));
+        TraceResult traced = scan.traceResult();
+        WrittenFields fields = traced != null
+                ? loadFieldsDuringEffects(scan, traced, effectVisitor)
+                : new WrittenFields(
+                        scan, task -> effectVisitor.accept(action -> task.loadSteps(createEffectReader(action))));
         visitKeys(scan, fields, keyVisitor);
+    }
+
+    /** One thread builds the set of the members, which the effects do not need. */
+    private static WrittenFields loadFieldsDuringEffects(
+            ClosureScan scan, TraceResult traced, Consumer<ScanTasks.Results<Effect>> visitor) {
+        List<WrittenFields> result = new ArrayList<>();
+        List<Runnable> tasks = new ArrayList<>(createEffectTasks(scan, traced, visitor));
+        tasks.addFirst(() -> result.add(new WrittenFields(scan, traced)));
+        scan.tasks().forEach(tasks, Runnable::run);
+        return result.getFirst();
+    }
+
+    private static List<Runnable> createEffectTasks(
+            ClosureScan scan, TraceResult traced, Consumer<ScanTasks.Results<Effect>> visitor) {
+        return traced.getEffectPages().stream()
+                .<Runnable>map(page -> () -> visitor.accept(action -> readEffects(scan, page, action)))
+                .toList();
     }
 
     private static void visitKeys(
@@ -119,13 +150,23 @@ public final class ClosurePreview {
         scan.tasks().forEach(ranges, range -> visitor.accept(action -> preview.replayKeys(range, action)));
     }
 
+    private static void readEffects(ClosureScan scan, byte[] page, Consumer<Effect> action) {
+        TraceResult.forEachEffect(
+                page,
+                (effect, shardId) -> action.accept(new Effect(scan.topology().getShard(shardId), effect)));
+    }
+
     private static ClosureScan.StepVisitor createEffectReader(Consumer<Effect> action) {
         return (_, shard, step) -> {
             for (OpCursor op = step.rewindOps(); op.next(); ) {
                 if (op.getKind() == OpCursor.Kind.EMIT) {
                     Op.Emit emit = (Op.Emit) op.decode();
                     var effect = new FeedItem.MemberEffect(
-                            emit.effectId(), step.getRequestId(), emit.type(), emit.payload());
+                            emit.effectId(),
+                            step.getRequestId(),
+                            emit.type(),
+                            emit.payload(),
+                            step.getKey().toString());
                     action.accept(new Effect(shard, effect));
                 }
             }
@@ -142,7 +183,11 @@ public final class ClosurePreview {
                             replay.getReader(),
                             new KeyRange(table, keyRow, Math.min(keyRow + KEYS_PER_PREFETCH, range.toRow)));
                 }
-                KeySummary key = new KeySummary(findMemberScans(replay.getReader(), table, keyRow), allocation);
+                // The tracer's result has no field of a key on which a get_all has observed a difference.
+                long[] scanOffsets = TraceResult.hasResult(table, table.getLastField(keyRow))
+                        ? LongArrays.EMPTY_ARRAY
+                        : findMemberScans(replay.getReader(), table, keyRow);
+                KeySummary key = new KeySummary(scanOffsets, allocation);
                 for (int row = table.getLastField(keyRow);
                         row != NameTable.NOT_FOUND;
                         row = table.getPreviousField(row)) {
@@ -160,6 +205,9 @@ public final class ClosurePreview {
         TimelinePrefetch prefetch = new TimelinePrefetch();
         for (int keyRow = range.fromRow; keyRow < range.toRow; keyRow++) {
             for (int row = table.getLastField(keyRow); row != NameTable.NOT_FOUND; row = table.getPreviousField(row)) {
+                if (TraceResult.hasResult(table, row)) {
+                    continue;
+                }
                 FieldName name = table.getName(row);
                 prefetch.addField(
                         name.keyTerm,
@@ -172,6 +220,11 @@ public final class ClosurePreview {
     }
 
     private void addField(FieldReplay replay, FieldTable table, int row, KeySummary key) {
+        Compensations.Result traced = traceResult == null ? null : traceResult.findResult(table, row);
+        if (traced != null) {
+            addUnobserved(traced, key);
+            return;
+        }
         FieldName name = table.getName(row);
         long fromOffset = table.get(row, FieldTable.Column.START_OFFSET);
         WrittenCounter counter = key.scanOffsets.length > 0 ? null : writtenFields.findCounter(table, row);
@@ -183,15 +236,21 @@ public final class ClosurePreview {
         } else if (state.cleanValue() != null) {
             var compensation = new FeedItem.Compensation(
                     name.getKey(), name.getField(), state.version(), state.cleanValue(), List.of());
-            ShardInfo shard = context.topology.getShard(state.shardId());
-            key.fields.add(new Field(
-                    shard,
-                    compensation.key(),
-                    compensation.field(),
-                    new Value.Int(state.realValue()),
-                    compensation,
-                    0));
-            key.addBytes((long) OBJECT_BYTES + name.key.length + name.field.length);
+            addUnobserved(
+                    new Compensations.Result(state.shardId(), new Value.Int(state.realValue()), compensation), key);
+        }
+    }
+
+    private void addUnobserved(Compensations.Result result, KeySummary key) {
+        FeedItem.Compensation compensation = result.compensation();
+        if (compensation != null) {
+            ShardInfo shard = context.topology.getShard(result.shardId());
+            key.fields.add(
+                    new Field(shard, compensation.key(), compensation.field(), result.realValue(), compensation, 0));
+            key.addBytes((long) OBJECT_BYTES
+                    + compensation.key().length()
+                    + compensation.field().length());
+            key.addBytes(FeedItem.Compensation.getContentBytes(compensation.base()));
         }
     }
 

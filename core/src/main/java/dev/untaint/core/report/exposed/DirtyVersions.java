@@ -95,6 +95,18 @@ final class DirtyVersions {
         };
     }
 
+    /** Returns the first position that has the same version as {@code position}. */
+    long getFirstPosition(long position) {
+        int index = findIndex(position);
+        return index < 0 ? Long.MIN_VALUE : positions.getLong(index);
+    }
+
+    /** Returns the last position that has the same version as {@code position}. */
+    long getLastPosition(long position) {
+        int nextIndex = findIndex(position) + 1;
+        return nextIndex < size() ? positions.getLong(nextIndex) - 1 : Long.MAX_VALUE;
+    }
+
     private void addVersion(long position, int kind, long number) {
         if (kind == NUMBER || kind != (kinds.isEmpty() ? CLEAN : kinds.topInt())) {
             positions.add(position);

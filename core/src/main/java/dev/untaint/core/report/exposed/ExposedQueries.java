@@ -12,9 +12,11 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.core.report.scan.TaskPool;
 import dev.untaint.core.report.scan.WrittenFields;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,14 +49,14 @@ public final class ExposedQueries {
         void visit(QueryBatchView batch, int index);
     }
 
-    /** One task. It visits one read of each exposed attempt in its range of offsets, and returns them by epoch. */
+    /** One task. It visits the exposed reads in its range of offsets. */
     interface RangeScan {
-        Map<Integer, QueryIdSet> scanRange(ReadVisitor visitor);
+        void scanRange(ReadVisitor visitor);
     }
 
     private final ClosureScan scan;
-    private final WrittenFields fields;
-    private final DirtyVersionCache cache;
+    private final BitSet shardIds;
+    private final TaskPool<ExposureCheck> checkers;
 
     /** By shard: an offset after which it has no batch with reads from before the repair. */
     private final Map<Integer, Long> lastOffsets = new ConcurrentHashMap<>();
@@ -65,8 +67,16 @@ public final class ExposedQueries {
 
     private ExposedQueries(ClosureScan scan) {
         this.scan = scan;
-        fields = new WrittenFields(scan);
-        cache = new DirtyVersionCache(fields, scan);
+        if (scan.closure().engineRun() != null) {
+            RevisedFields fields = new RevisedFields(scan);
+            shardIds = fields.shardIds;
+            checkers = new TaskPool<>(fields::createCheck);
+        } else {
+            WrittenFields fields = new WrittenFields(scan);
+            DirtyVersionCache cache = new DirtyVersionCache(fields, scan);
+            shardIds = fields.shardIds;
+            checkers = new TaskPool<>(() -> new ReadChecker(fields, cache, scan.memory()));
+        }
     }
 
     /**
@@ -80,11 +90,18 @@ public final class ExposedQueries {
      */
     public static boolean find(
             ClosureScan scan, Consumer<Set<Integer>> flushShards, Consumer<ScanTasks.Results<QueryRead>> visitor) {
-        return scanRanges(
-                scan,
-                flushShards,
-                range -> visitor.accept(
-                        action -> range.scanRange((batch, index) -> action.accept(batch.decodeRead(index)))));
+        return scanRanges(scan, flushShards, range -> visitor.accept(action -> visitFirstReads(range, action)));
+    }
+
+    private static void visitFirstReads(RangeScan range, Consumer<QueryRead> action) {
+        Int2ObjectMap<QueryIdSet> idsByEpoch = new Int2ObjectArrayMap<>();
+        range.scanRange((batch, index) -> {
+            if (idsByEpoch
+                    .computeIfAbsent(batch.getEpoch(index), _ -> new QueryIdSet())
+                    .add(batch.getRequestId(index))) {
+                action.accept(batch.decodeRead(index));
+            }
+        });
     }
 
     /** As {@link #find}, without an object for each read. {@code runner} runs each task on the task's thread. */
@@ -112,47 +129,57 @@ public final class ExposedQueries {
     }
 
     private boolean scanBatches(Consumer<Set<Integer>> flushShards, Consumer<RangeScan> runner) {
-        if (fields.shardIds.isEmpty()) {
+        if (shardIds.isEmpty()) {
             return true;
         }
-        flushShards.accept(fields.shardIds.stream().boxed().collect(Collectors.toSet()));
-        long endOffset = scan.history().getEndOffset();
+        // The flush only appends, so the shares before the last can start without it.
+        long firstOffset = Math.min(scan.closure().firstOffset(), scan.closure().endOffset());
+        if (scan.share().isLast()) {
+            flushShards.accept(shardIds.stream().boxed().collect(Collectors.toSet()));
+        }
+        long endOffset = scan.share().isLast()
+                ? scan.history().getEndOffset()
+                : scan.share().getEnd(firstOffset, scan.closure().endOffset());
         List<Long> fromOffsets = Stream.iterate(
-                        scan.closure().firstOffset(), offset -> offset < endOffset, offset -> offset + OFFSETS_PER_TASK)
+                        scan.share().getStart(firstOffset, scan.closure().endOffset()),
+                        offset -> offset < endOffset,
+                        offset -> offset + OFFSETS_PER_TASK)
                 .toList();
         scan.tasks().forEach(fromOffsets, fromOffset -> {
-            if (fields.shardIds.stream().anyMatch(shardId -> mayHaveEarlierReads(shardId, fromOffset))) {
-                runner.accept(
-                        visitor -> scanRange(fromOffset, Math.min(endOffset, fromOffset + OFFSETS_PER_TASK), visitor));
+            if (shardIds.stream().anyMatch(shardId -> mayHaveEarlierReads(shardId, fromOffset))) {
+                runner.accept(visitor -> checkers.runTask(checker ->
+                        scanRange(fromOffset, Math.min(endOffset, fromOffset + OFFSETS_PER_TASK), checker, visitor)));
             }
         });
+        checkers.listObjects().forEach(ExposureCheck::close);
         return !hasLostReads;
     }
 
-    private Map<Integer, QueryIdSet> scanRange(long fromOffset, long toOffset, ReadVisitor visitor) {
-        Int2ObjectMap<QueryIdSet> idsByEpoch = new Int2ObjectArrayMap<>();
-        try (ReadChecker checker = new ReadChecker(fields, cache, scan.memory())) {
-            scan.history().scanQueryBatches(fromOffset, toOffset, stored -> {
-                QueryBatchView batch =
-                        mayHaveEarlierReads(stored.shardId(), stored.offset()) ? openBatch(stored.record()) : null;
-                for (int index = 0; batch != null && index < batch.getCount(); index++) {
-                    if (batch.getEpoch(index) >= scan.closure().epoch()) {
-                        addRepairedRead(stored, Ids.getTimeMillis(batch.getRequestId(index)));
-                    } else if (checker.isExposed(stored.shardId(), batch, index)
-                            && idsByEpoch
-                                    .computeIfAbsent(batch.getEpoch(index), _ -> new QueryIdSet())
-                                    .add(batch.getRequestId(index))) {
-                        visitor.visit(batch, index);
-                    }
-                }
-                return true;
-            });
+    private void scanRange(long fromOffset, long toOffset, ExposureCheck checker, ReadVisitor visitor) {
+        scan.history().scanQueryBatches(fromOffset, toOffset, stored -> {
+            QueryBatchView batch =
+                    mayHaveEarlierReads(stored.shardId(), stored.offset()) ? openBatch(stored.record()) : null;
+            if (batch != null) {
+                checkBatch(stored, batch, checker, visitor);
+            }
+            return true;
+        });
+    }
+
+    private void checkBatch(StoredRecord stored, QueryBatchView batch, ExposureCheck checker, ReadVisitor visitor) {
+        checker.startBatch(stored.shardId(), batch);
+        int repairEpoch = scan.closure().epoch();
+        for (int index = 0; index < batch.getCount(); index++) {
+            if (batch.getEpoch(index) >= repairEpoch) {
+                addRepairedRead(stored, Ids.getTimeMillis(batch.getRequestId(index)));
+            } else if (checker.isExposed(batch, index)) {
+                visitor.visit(batch, index);
+            }
         }
-        return idsByEpoch;
     }
 
     private boolean mayHaveEarlierReads(int shardId, long offset) {
-        return fields.shardIds.get(shardId) && offset <= lastOffsets.getOrDefault(shardId, Long.MAX_VALUE);
+        return shardIds.get(shardId) && offset <= lastOffsets.getOrDefault(shardId, Long.MAX_VALUE);
     }
 
     private @Nullable QueryBatchView openBatch(StreamRecord record) {

@@ -10,7 +10,6 @@ import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.ShardAccess;
-import java.util.Map;
 import java.util.Set;
 
 /** Lists one log group's part of the exposed queries, which {@link ExposedList} combines. It runs once. */
@@ -38,6 +37,16 @@ public final class ExposedScan {
         } else if (!complete) {
             output.addBlock(new ReportBlock.Gap("a shard of " + groupName + " dropped query records"));
         }
+        if (withRows) {
+            writeDiscardedRows();
+        } else if (scan.share().isLast()) {
+            ExposedIdWriter writer = new ExposedIdWriter(output, true);
+            ExposedQueries.findDiscarded(scan, writer);
+            writer.flush();
+        }
+    }
+
+    private void writeDiscardedRows() {
         RowBlockWriter writer = output.createWriter();
         ExposedQueries.findDiscarded(
                 scan,
@@ -58,11 +67,12 @@ public final class ExposedScan {
         }
     }
 
-    /** Each task writes a block, which fails and so ends the scan once its reader has gone. */
+    /** Each task ends with an empty block, which fails and so ends the scan once its reader has gone. */
     private void writeIds(ExposedQueries.RangeScan range) {
-        Map<Integer, QueryIdSet> idsByEpoch = range.scanRange((_, _) -> {});
-        idsByEpoch.putIfAbsent(0, new QueryIdSet());
-        idsByEpoch.forEach((epoch, ids) -> output.addBlock(new ReportBlock.ExposedIds(epoch, ids.encode())));
+        ExposedIdWriter writer = new ExposedIdWriter(output, false);
+        range.scanRange((batch, index) -> writer.visit(batch.getRequestId(index), batch.getEpoch(index)));
+        writer.flush();
+        output.addBlock(new ReportBlock.ExposedIds(0, 0, false, new byte[0]));
     }
 
     private void writeReads(ScanTasks.Results<QueryRead> reads) {

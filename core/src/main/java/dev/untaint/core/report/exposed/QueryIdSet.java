@@ -43,7 +43,21 @@ final class QueryIdSet {
 
     /** Returns false if the set already has {@code id}. */
     boolean add(long id) {
-        return getBitmap(id & ~TIME_MASK).checkedAdd((int) (id >>> TIME_SHIFT));
+        return getBitmap(id & ~TIME_MASK).checkedAdd(getBitIndex(id));
+    }
+
+    /** Adds the ids that differ from {@code id} only in their time, which {@link #getBitIndex} gives. */
+    void addBits(long id, int[] bitIndexes) {
+        getBitmap(id & ~TIME_MASK).or(RoaringBitmap.bitmapOfUnordered(bitIndexes));
+    }
+
+    static int getBitIndex(long id) {
+        return (int) (id >>> TIME_SHIFT);
+    }
+
+    /** Returns the same id for all whose bits share a container: 65 s of one shard and sequence number. */
+    static long getContainerId(long id) {
+        return id & ~((long) Character.MAX_VALUE << TIME_SHIFT);
     }
 
     void addAll(QueryIdSet other) {

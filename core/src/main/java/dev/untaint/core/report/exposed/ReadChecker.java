@@ -7,57 +7,57 @@ import dev.untaint.core.report.scan.FieldReplay;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.WrittenFields;
 import dev.untaint.core.trace.collection.NameTable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import dev.untaint.core.trace.field.FieldTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether reads of queries differ without a closure. One task uses it. */
-final class ReadChecker implements AutoCloseable {
-    private static final int MAX_RECENT_KEYS = 1 << 14;
+/** Decides whether reads of queries differ without a closure. One thread uses it at a time. */
+final class ReadChecker implements ExposureCheck {
+    /** The results of reads with further or longer lists of operations are not cached. */
+    private static final int MAX_OP_LIST_COUNT = 1 << 12;
 
-    /** Larger versions are left to the shared cache, which counts their memory. */
-    private static final int MAX_RETAINED_BYTES = 1 << 10;
-
-    private static final int MAX_RETAINED_OPS = 16;
-
-    /** What a read of a written key with {@code ops} needs. An element is null if no member wrote its op's field. */
-    private record RecentKey(
-            int shardId, byte[] key, List<Op> ops, @Nullable DirtyVersions[] versions) {}
+    private static final int MAX_CACHED_OPS = 16;
+    private static final int UNKNOWN_LIST = 0;
+    private static final int UNCACHED_LIST = -1;
 
     private final WrittenFields fields;
     private final DirtyVersionCache cache;
     private final FieldReplay replay;
-    private final Long2ObjectOpenHashMap<RecentKey> recentKeys = new Long2ObjectOpenHashMap<>();
+    private final ReadResultCache results;
+    private final Map<List<Op>, Integer> opListIds = new HashMap<>();
 
-    /** Equal lists of operations become one object, so that comparing them is cheap. */
-    private final Map<List<Op>, List<Op>> opLists = new HashMap<>();
+    /** By {@link QueryBatchView#getOpListIndex}. */
+    private int[] batchOpListIds = {};
 
-    private List<Op> lastBatchOps = List.of();
-    private List<Op> lastOps = List.of();
-    private long lastOpsHash;
+    private int shardId;
 
     ReadChecker(WrittenFields fields, DirtyVersionCache cache, ReportMemory memory) {
         this.fields = fields;
         this.cache = cache;
         replay = new FieldReplay(fields.context, memory);
+        results = new ReadResultCache(
+                fields.tables.stream().mapToLong(FieldTable::getKeyCount).sum());
     }
 
-    boolean isExposed(int shardId, QueryBatchView batch, int index) {
-        List<Op> ops = internOps(batch.getOps(index));
-        RecentKey key = findKey(shardId, batch.getKey(index), ops);
-        long position = batch.getKeyVersion(index);
-        for (int op = 0; key != null && op < key.versions.length; op++) {
-            DirtyVersions versions = key.versions[op];
-            if (versions != null
-                    && (ops.get(op) instanceof Op.AtLeast atLeast
-                            ? versions.changesAtLeast(position, atLeast)
-                            : versions.isDirty(position))) {
-                return true;
-            }
+    @Override
+    public void startBatch(int batchShardId, QueryBatchView batch) {
+        shardId = batchShardId;
+        batchOpListIds = new int[batch.getOpListCount()];
+    }
+
+    @Override
+    public boolean isExposed(QueryBatchView batch, int index) {
+        int listIndex = batch.getOpListIndex(index);
+        if (batchOpListIds[listIndex] == UNKNOWN_LIST) {
+            batchOpListIds[listIndex] = findOpListId(batch.getOps(index));
         }
-        return false;
+        long tag = (long) batchOpListIds[listIndex] << Integer.SIZE | (long) shardId << Short.SIZE;
+        byte result = results.findResult(tag, batch.getKey(index), batch.getKeyVersion(index));
+        return result == ReadResultCache.MISS
+                ? checkRead(tag, batch.getKey(index), batch.getOps(index), batch.getKeyVersion(index))
+                : result == ReadResultCache.EXPOSED;
     }
 
     @Override
@@ -65,41 +65,34 @@ final class ReadChecker implements AutoCloseable {
         replay.close();
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private List<Op> internOps(List<Op> ops) {
-        if (ops != lastBatchOps) {
-            if (opLists.size() + recentKeys.size() > MAX_RECENT_KEYS) {
-                opLists.clear();
-                recentKeys.clear();
-            }
-            lastBatchOps = ops;
-            lastOps = ops.size() > MAX_RETAINED_OPS ? ops : opLists.computeIfAbsent(ops, _ -> ops);
-            lastOpsHash = ops.hashCode();
+    private int findOpListId(List<Op> ops) {
+        if (ops.size() <= MAX_CACHED_OPS && opListIds.size() < MAX_OP_LIST_COUNT) {
+            opListIds.putIfAbsent(ops, opListIds.size() + 1);
         }
-        return lastOps;
+        return opListIds.getOrDefault(ops, UNCACHED_LIST);
     }
 
-    private @Nullable RecentKey findKey(int shardId, ByteSlice name, List<Op> ops) {
-        long hash = name.computeHash(lastOpsHash + shardId);
-        RecentKey recent = recentKeys.get(hash);
-        if (recent != null && recent.shardId == shardId && recent.ops.equals(ops) && name.contentEquals(recent.key)) {
-            return recent;
-        }
+    /** Caches its result, unless {@code tag} is negative. */
+    private boolean checkRead(long tag, ByteSlice name, List<Op> ops, long position) {
         WrittenFields.Key key = fields.findKey(shardId, name);
-        if (key == null) {
-            return null;
-        }
-        recent = new RecentKey(shardId, name.toByteArray(), ops, new DirtyVersions[ops.size()]);
-        boolean isSmall = ops.size() <= MAX_RETAINED_OPS;
-        for (int op = 0; op < ops.size(); op++) {
+        byte result = key == null ? ReadResultCache.UNWRITTEN : ReadResultCache.CLEAN;
+        long firstPosition = Long.MIN_VALUE;
+        long lastPosition = Long.MAX_VALUE;
+        for (int op = 0; key != null && op < ops.size() && result != ReadResultCache.EXPOSED; op++) {
             DirtyVersions versions = findVersions(key, ops.get(op));
-            recent.versions[op] = versions;
-            isSmall &= versions == null || versions.getAllocatedBytes() <= MAX_RETAINED_BYTES;
+            if (versions != null) {
+                firstPosition = Math.max(firstPosition, versions.getFirstPosition(position));
+                lastPosition = Math.min(lastPosition, versions.getLastPosition(position));
+                boolean differs = ops.get(op) instanceof Op.AtLeast atLeast
+                        ? versions.changesAtLeast(position, atLeast)
+                        : versions.isDirty(position);
+                result = differs ? ReadResultCache.EXPOSED : result;
+            }
         }
-        if (isSmall) {
-            recentKeys.put(hash, recent);
+        if (tag >= 0) {
+            results.putResult(tag, name, firstPosition, lastPosition, result);
         }
-        return recent;
+        return result == ReadResultCache.EXPOSED;
     }
 
     private @Nullable DirtyVersions findVersions(WrittenFields.Key key, Op op) {

@@ -43,7 +43,7 @@ public final class MemberScan {
     }
 
     public void run() {
-        scan.tasks().forEachMemberBatch(scan.closure(), members -> {
+        scan.tasks().forEachMemberBatch(scan.closure(), scan.share(), members -> {
             listMembers(members);
             if (!undoneOnly) {
                 countWrites(members);

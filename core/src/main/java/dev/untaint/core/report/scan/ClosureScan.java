@@ -12,11 +12,13 @@ import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.core.trace.collection.RequestSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one log group's part of a report reads, and the threads and the memory that it may use.
  *
  * @param earlierClosures the committed repairs before {@code closure}, in epoch order
+ * @param traceResult null if a preview must compute that again from the history
  */
 public record ClosureScan(
         History history,
@@ -25,7 +27,9 @@ public record ClosureScan(
         List<Closure> earlierClosures,
         ScanTasks tasks,
         ReportMemory memory,
-        boolean committed) {
+        boolean committed,
+        Share share,
+        @Nullable TraceResult traceResult) {
     /** Creates the scan of a plan. */
     public ClosureScan(
             History history,
@@ -34,7 +38,23 @@ public record ClosureScan(
             List<Closure> earlierClosures,
             ScanTasks tasks,
             ReportMemory memory) {
-        this(history, topology, closure, earlierClosures, tasks, memory, false);
+        this(history, topology, closure, earlierClosures, tasks, memory, false, Share.ALL);
+    }
+
+    ClosureScan(
+            History history,
+            Topology topology,
+            Closure closure,
+            List<Closure> earlierClosures,
+            ScanTasks tasks,
+            ReportMemory memory,
+            boolean committed,
+            Share share) {
+        this(history, topology, closure, earlierClosures, tasks, memory, committed, share, null);
+    }
+
+    public ClosureScan withTraceResult(@Nullable TraceResult result) {
+        return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory, committed, share, result);
     }
 
     public interface StepVisitor {
@@ -44,7 +64,7 @@ public record ClosureScan(
     /** Returns the context for folds without the members, or throws {@link MemoryBudgetException}. */
     public TraceContext createContext() {
         TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
-        TraceContext context = new TraceContext(job, history, topology);
+        TraceContext context = new TraceContext(job.withPins(closure.pins()), history, topology);
         context.endOffset = closure.endOffset();
         long memberCount =
                 closure.batches().stream().mapToLong(MemberBatch::size).sum();

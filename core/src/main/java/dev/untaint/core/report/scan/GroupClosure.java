@@ -11,6 +11,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * A repair's closure with the history of this node's log group. It holds only immutable data, so any thread may use it.
@@ -53,6 +54,11 @@ public record GroupClosure(
                 repairOffset);
     }
 
+    public GroupClosure withBatches(List<MemberBatch> batches) {
+        Closure other = closure.withContent(batches, closure.firstOffset(), closure.endOffset());
+        return new GroupClosure(group, topology, history, other, earlierClosures, committed, repairOffset);
+    }
+
     /** A scan skips the records that expire while it runs, so ask this afterwards. */
     public boolean hasExpired() {
         return committed && repairOffset < history.getStartOffset();
@@ -70,7 +76,21 @@ public record GroupClosure(
     }
 
     public ClosureScan createScan(ScanTasks tasks, ReportMemory memory) {
-        return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory, committed);
+        return createScan(tasks, memory, Share.ALL);
+    }
+
+    public ClosureScan createScan(ScanTasks tasks, ReportMemory memory, Share share) {
+        return new ClosureScan(history, topology, closure, earlierClosures, tasks, memory, committed, share);
+    }
+
+    public long countMembers() {
+        return closure.batches().stream().mapToLong(MemberBatch::size).sum();
+    }
+
+    /** Passes the members of {@code share}, which is a range of ids, to {@code sink}. */
+    public void forEachBatch(Share share, Consumer<MemberBatch> sink) {
+        MemberRanges ranges = new MemberRanges(closure.batches());
+        ranges.forEachPart((int) share.getStart(0, ranges.getCount()), (int) share.getEnd(0, ranges.getCount()), sink);
     }
 
     /** Returns the cause of a member, or -1 if {@code requestId} is not one. */

@@ -33,8 +33,15 @@ public final class ScanTasks {
      * so each page of a column is decoded about once.
      */
     public void forEachMemberBatch(Closure closure, Consumer<MemberBatch> task) {
+        forEachMemberBatch(closure, Share.ALL, task);
+    }
+
+    /** The same for the members that {@link GroupClosure#forEachBatch} gives for {@code share}. */
+    public void forEachMemberBatch(Closure closure, Share share, Consumer<MemberBatch> task) {
         MemberRanges ranges = new MemberRanges(closure.batches());
-        forEach(IntStream.range(0, ranges.getCount()).boxed().toList(), index -> task.accept(ranges.copyRange(index)));
+        IntStream indexes =
+                IntStream.range((int) share.getStart(0, ranges.getCount()), (int) share.getEnd(0, ranges.getCount()));
+        forEach(indexes.boxed().toList(), index -> task.accept(ranges.copyRange(index)));
     }
 
     /**

@@ -1,8 +1,13 @@
 package dev.untaint.core.report.scan;
 
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.group.StreamState;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.repair.FeedItem;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a report needs from the shards of one log group. Its methods block, and are thread-safe. */
 public interface ShardAccess {
@@ -11,6 +16,16 @@ public interface ShardAccess {
 
     /** Has shards make their queries' reads durable, and returns those that did not confirm it. */
     Set<Integer> flushQueryReads(Set<Integer> shardIds);
+
+    /** Returns the names of the resubmittable handlers of each shard that responds. */
+    default Map<ShardInfo, List<String>> listResubmittableHandlers() {
+        return Map.of();
+    }
+
+    /** Returns the pairings that {@code shard} would now make for {@code calls}, or null if it cannot be reached. */
+    default @Nullable List<EffectPairing> previewPairings(ShardInfo shard, List<FeedItem.CallEmits> calls) {
+        return null;
+    }
 
     /** Returns the present state of the group's streams. */
     List<StreamState> listStreams();

@@ -14,6 +14,7 @@ import dev.untaint.core.trace.field.Partitions;
 import dev.untaint.core.trace.read.EventLoader;
 import dev.untaint.core.trace.read.FoldStarts;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -45,8 +46,7 @@ public final class WrittenFields {
 
     public final TraceContext context;
     /** By the index of a key's partition. */
-    public final List<FieldTable> tables =
-            Stream.generate(FieldTable::new).limit(Partitions.COUNT).toList();
+    public final List<FieldTable> tables;
     /** The shards on which members wrote. */
     public final BitSet shardIds = new BitSet();
 
@@ -61,6 +61,7 @@ public final class WrittenFields {
     /** {@code runner} must run each task, on the task's thread. So a caller sees the steps without a second scan. */
     public WrittenFields(ClosureScan scan, Consumer<Task> runner) {
         context = scan.createContext();
+        tables = Stream.generate(FieldTable::new).limit(Partitions.COUNT).toList();
         maxCountersPerTable =
                 scan.memory().getFreeBytes() / COUNTER_MEMORY_DIVISOR / tables.size() / WrittenCounter.ALLOCATED_BYTES;
         List<TableWriter> writers = tables.stream()
@@ -70,6 +71,14 @@ public final class WrittenFields {
                 .forEachMemberBatch(
                         scan.closure(),
                         members -> runner.accept(observer -> loadMembers(scan, members, writers, observer)));
+    }
+
+    /** Takes the tables of {@code result}. It has no counters and no {@link #shardIds}. */
+    public WrittenFields(ClosureScan scan, TraceResult result) {
+        context = result.createContext(scan);
+        tables = result.tables;
+        maxCountersPerTable = 0;
+        tables.forEach(table -> countersByTable.put(table, Int2ObjectMaps.emptyMap()));
     }
 
     /** Returns null if no member wrote {@code key}. */
@@ -110,12 +119,12 @@ public final class WrittenFields {
 
         @Override
         public void visit(long offset, ShardInfo shard, RecordView step) {
-            if (!writesField(step)) {
+            long serviceHash = context.getServiceHash(shard.id());
+            if (!hasRemovableWrite(serviceHash, step)) {
                 return;
             }
-            long serviceHash = context.getServiceHash(shard.id());
             long keyTerm = Terms.ofKey(serviceHash, step.getKey());
-            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step);
+            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step, context.pinnedFields);
             writtenShardIds.set(shard.id());
             opCount += step.getOpCount();
             if (opCount >= MAX_BUFFERED_OPS) {
@@ -135,9 +144,9 @@ public final class WrittenFields {
             }
         }
 
-        private static boolean writesField(RecordView step) {
+        private boolean hasRemovableWrite(long serviceHash, RecordView step) {
             for (OpCursor op = step.rewindOps(); op.next(); ) {
-                if (op.getKind().hasField() && !op.getKind().isRead()) {
+                if (context.pinnedFields.isRemovableWrite(serviceHash, op)) {
                     return true;
                 }
             }

@@ -7,6 +7,8 @@ import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportMemory;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,13 +27,20 @@ public final class Worklist {
             .thenComparing(Category::type)
             .thenComparing(Category::status);
 
-    public static final List<String> STATUSES = Stream.<Enum<?>>concat(
-                    Stream.of(EffectStatus.IRREVERSIBLE, EffectStatus.UNKNOWN, EffectStatus.COMPENSATION_FAILED),
-                    Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff))
-            .map(ReportRow.Effect::formatStatus)
+    public static final List<String> STATUSES = Stream.concat(
+                    Stream.<Enum<?>>concat(
+                                    Stream.of(
+                                            EffectStatus.IRREVERSIBLE,
+                                            EffectStatus.UNKNOWN,
+                                            EffectStatus.COMPENSATION_FAILED,
+                                            EffectStatus.CHANGED,
+                                            EffectStatus.HELD),
+                                    Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff))
+                            .map(ReportRow.Effect::formatStatus),
+                    Stream.of(ReportRow.Pairing.RECONCILIATION_FAILED))
             .toList();
 
-    /** A resubmission can add effects to a category that {@code canGrow}. No category shrinks. */
+    /** A category that {@code canGrow} has effects that were added after the repair was done. */
     public record CategoryCounts(String service, String type, String status, int total, int open, boolean canGrow) {
         public Category toCategory() {
             return new Category(service, type, status);
@@ -45,6 +54,9 @@ public final class Worklist {
 
     /** The ids of the categories that can grow, again, since a set cannot list them. */
     private final Map<Category, LongArrayList> growingIdsByCategory = new HashMap<>();
+
+    /** The times of the pairings that were made after the repair was done, by effect id. */
+    private final Map<Category, Long2LongMap> lateTimesByCategory = new HashMap<>();
 
     private final ReportMemory.Allocation growingAllocation;
     private long growingCount;
@@ -64,7 +76,7 @@ public final class Worklist {
     }
 
     public WorklistView createView(List<SignOff> signOffs) {
-        return new WorklistView(idsByCategory, growingIdsByCategory, signOffs);
+        return new WorklistView(idsByCategory, growingIdsByCategory, lateTimesByCategory, signOffs);
     }
 
     /** Returns false if the effect needs no person, or is listed already. */
@@ -73,6 +85,17 @@ public final class Worklist {
                 && idsByCategory
                         .computeIfAbsent(category, _ -> new BudgetedIdSet(memory))
                         .add(effectId);
+    }
+
+    /** As {@link #addEffect}, for a pairing that the new run of an aborted request has made at {@code timeMillis}. */
+    public boolean addLateEffect(Category category, long effectId, long timeMillis) {
+        boolean isNew = addEffect(category, effectId);
+        if (isNew) {
+            lateTimesByCategory
+                    .computeIfAbsent(category, _ -> new Long2LongLinkedOpenHashMap())
+                    .put(effectId, timeMillis);
+        }
+        return isNew;
     }
 
     /** As {@link #addEffect}, for an effect that a resubmission has withheld. */

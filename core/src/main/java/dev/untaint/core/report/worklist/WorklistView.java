@@ -4,8 +4,11 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.scan.BudgetedIdSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +20,10 @@ import java.util.stream.Stream;
 public final class WorklistView {
     private final Map<Category, BudgetedIdSet> idsByCategory;
     private final Map<Category, LongArrayList> growingIdsByCategory;
+
+    /** A sign-off covers a late effect only if it names its id, and is not older than its pairing. */
+    private final Map<Category, Long2LongMap> lateTimesByCategory;
+
     private final Long2ObjectOpenHashMap<List<Entry>> entriesById = new Long2ObjectOpenHashMap<>();
 
     /** Only for the categories that cannot grow. */
@@ -28,7 +35,9 @@ public final class WorklistView {
     WorklistView(
             Map<Category, BudgetedIdSet> idsByCategory,
             Map<Category, LongArrayList> growingIdsByCategory,
+            Map<Category, Long2LongMap> lateTimesByCategory,
             List<SignOff> signOffs) {
+        this.lateTimesByCategory = lateTimesByCategory;
         this.idsByCategory = idsByCategory;
         this.growingIdsByCategory = growingIdsByCategory;
         for (int index = 0; index < signOffs.size(); index++) {
@@ -41,6 +50,7 @@ public final class WorklistView {
                     entriesByCategory
                             .computeIfAbsent(signed.category(), _ -> new ArrayList<>())
                             .add(entry);
+                    addEntries(signed.effectIds(), entry);
                 } else {
                     addEntries(listSignedIds(signed, signOff.timeMillis(), growingIds), entry);
                 }
@@ -65,6 +75,10 @@ public final class WorklistView {
     private void addEntries(long[] effectIds, Entry entry) {
         List<Entry> entries = List.of(entry);
         for (long effectId : effectIds) {
+            if (lateTimesByCategory.values().stream()
+                    .anyMatch(times -> times.get(effectId) > entry.signOff.timeMillis())) {
+                continue;
+            }
             entriesById.merge(
                     effectId,
                     entries,
@@ -81,7 +95,7 @@ public final class WorklistView {
                 category.status(),
                 ids.size(),
                 countOpen(category, ids),
-                growingIdsByCategory.containsKey(category))));
+                growingIdsByCategory.containsKey(category) || lateTimesByCategory.containsKey(category))));
         return new Worklist.Summary(
                 categories.stream().mapToLong(Worklist.CategoryCounts::total).sum(),
                 categories.stream().mapToLong(Worklist.CategoryCounts::open).sum(),
@@ -91,7 +105,7 @@ public final class WorklistView {
     /** Returns what signs off the open effects of a category as it is now, or with {@code includesSigned} all. */
     public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
         long[] effectIds = growingIdsByCategory
-                .getOrDefault(counts.toCategory(), new LongArrayList())
+                .getOrDefault(counts.toCategory(), new LongArrayList(getLateIds(counts.toCategory())))
                 .longStream()
                 .filter(id -> includesSigned || !entriesById.containsKey(id))
                 .toArray();
@@ -102,7 +116,10 @@ public final class WorklistView {
     /** Returns the sign-offs of an effect, oldest first. */
     public List<SignOff> listSignOffs(long effectId, Category category) {
         List<SignOff> signOffs = new ArrayList<>();
-        Stream.of(entriesById.getOrDefault(effectId, List.of()), entriesByCategory.getOrDefault(category, List.of()))
+        List<Entry> categoryEntries = getLateIds(category).contains(effectId)
+                ? List.of()
+                : entriesByCategory.getOrDefault(category, List.of());
+        Stream.of(entriesById.getOrDefault(effectId, List.of()), categoryEntries)
                 .flatMap(List::stream)
                 .sorted(Comparator.comparingInt(Entry::index))
                 .forEachOrdered(entry -> {
@@ -115,12 +132,21 @@ public final class WorklistView {
 
     private int countOpen(Category category, BudgetedIdSet ids) {
         return entriesByCategory.containsKey(category)
-                ? 0
+                ? (int) getLateIds(category)
+                        .longStream()
+                        .filter(id -> !entriesById.containsKey(id))
+                        .count()
                 : ids.size()
                         - (int) entriesById
                                 .keySet()
                                 .longStream()
                                 .filter(ids::contains)
                                 .count();
+    }
+
+    private LongSet getLateIds(Category category) {
+        return lateTimesByCategory
+                .getOrDefault(category, Long2LongMaps.EMPTY_MAP)
+                .keySet();
     }
 }

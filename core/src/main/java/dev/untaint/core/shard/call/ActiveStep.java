@@ -2,7 +2,10 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.shard.key.KeyState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -26,11 +29,12 @@ final class ActiveStep implements StepSink {
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
-    private final @Nullable RerunGuard guard;
     private final long timeMillis;
 
     private List<StepDetails.PairedEmit> pairedEmits = List.of();
+    private List<StreamRecord.Withheld> withheldRecords = List.of();
     private @Nullable EmitPairing pairing;
+    private @Nullable WithheldEmits withheldEmits;
     private int idCount;
 
     ActiveStep(CallComponents parts, Call call, KeyState key, long nowMillis) {
@@ -41,7 +45,6 @@ final class ActiveStep implements StepSink {
         this.key = key;
         startMillis = nowMillis;
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
-        guard = call.guard;
         // A step that has waited for confirmations before its first op is still one step to its handler.
         timeMillis = call.transcript.observedTimeMillis != 0
                 ? call.transcript.observedTimeMillis
@@ -57,6 +60,9 @@ final class ActiveStep implements StepSink {
                         call.callOutputs,
                         !call.queryHandler && !Confirmations.areOtherCallsConfirmed(call),
                         !call.query && call.transcript.recordCount == 0 ? call.input.length : 0));
+        if (call.origin instanceof Reconciliations.KeyQueue queue) {
+            executor.addAttachedBytes(queue.getEndRecordBytes());
+        }
     }
 
     long getTimeMillis() {
@@ -68,9 +74,19 @@ final class ActiveStep implements StepSink {
         return pairedEmits;
     }
 
-    /** Returns whether the step writes, sends or emits, or may have had that withheld. */
+    /** Only after the step is closed. */
+    List<StreamRecord.Withheld> getWithheldRecords() {
+        return withheldRecords;
+    }
+
+    /** Returns null if the step has none. Only after it is closed. */
+    @Nullable WithheldEmits getWithheldEmits() {
+        return withheldEmits;
+    }
+
+    /** Returns whether the step writes, sends or emits. */
     boolean hasOutputs() {
-        return guard == null ? executor.hasOutputs() : !executor.getOps().isEmpty();
+        return executor.hasOutputs() || !withheldRecords.isEmpty();
     }
 
     @Override
@@ -82,40 +98,67 @@ final class ActiveStep implements StepSink {
     @Override
     public void checkSend(String service, String childKey, String handler, byte[] input) {
         OutgoingCalls.findOwner(context, service, childKey, handler, input);
-        if (guard != null) {
-            guard.onSend(service, childKey, handler);
-        }
     }
 
     @Override
-    public void checkWrite(Op.Write write) {
-        if (guard != null) {
-            guard.checkWrite(write);
+    public Op.Emit pairEmit(Op.Emit emit) {
+        if (call.keyedRun == null || !call.keyedRun.followsAbortedRun() || call.request.findResubmission() != null) {
+            return emit;
         }
+        if (pairing == null) {
+            pairing = new EmitPairing(context.store, call.keyedRun, call.key);
+        }
+        StepDetails.PairedEmit paired = pairing.pairEmit(emit, idCount - 1);
+        if (paired == null) {
+            return emit;
+        }
+        addPairedEmit(paired);
+        if (!paired.withheld()) {
+            return emit;
+        }
+        if (withheldEmits == null) {
+            withheldEmits = new WithheldEmits(context, call, timeMillis);
+        }
+        executor.addAttachedBytes(withheldEmits.addEmit(emit, paired.effectId()));
+        return new Op.Emit(paired.effectId(), emit.type(), emit.payload(), emit.delayMillis());
     }
 
     @Override
     public long withholdEmit(Op.Emit emit) {
-        StepDetails.PairedEmit paired = pairEmit(emit);
+        Rerun rerun = call.request.findResubmission();
+        StepDetails.PairedEmit paired = rerun == null ? null : pairRerunEmit(rerun, emit);
         if (paired == null) {
             return Ids.NONE;
         }
+        addPairedEmit(paired);
+        return paired.effectId();
+    }
+
+    private void addPairedEmit(StepDetails.PairedEmit paired) {
         if (pairedEmits.isEmpty()) {
             pairedEmits = new ArrayList<>();
         }
         pairedEmits.add(paired);
-        return paired.withheld() ? paired.effectId() : Ids.NONE;
     }
 
-    private StepDetails.@Nullable PairedEmit pairEmit(Op.Emit emit) {
-        if (guard != null) {
-            return guard.allowsEmit(emit)
-                    ? null
-                    : new StepDetails.PairedEmit(idCount - 1, emit.effectId(), true, false);
-        } else if (pairing == null && call.keyedRun != null && call.keyedRun.followsAbortedRun()) {
-            pairing = new EmitPairing(context.store, call.keyedRun, call.key);
+    private StepDetails.@Nullable PairedEmit pairRerunEmit(Rerun rerun, Op.Emit emit) {
+        WithheldKind kind = RerunEmits.classifyEmit(rerun, context.info.service(), emit);
+        if (kind == null) {
+            return null;
         }
-        return pairing == null ? null : pairing.pairEmit(emit, idCount - 1);
+        if (withheldRecords.isEmpty()) {
+            withheldRecords = new ArrayList<>();
+        }
+        withheldRecords.add(new StreamRecord.Withheld(
+                rerun.epoch(),
+                rerun.originalId(),
+                call.request.id(),
+                call.key,
+                kind,
+                emit.type(),
+                emit.effectId(),
+                emit.payload()));
+        return new StepDetails.PairedEmit(idCount - 1, emit.effectId(), true, false);
     }
 
     @Override

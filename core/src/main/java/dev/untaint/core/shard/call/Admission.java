@@ -36,6 +36,17 @@ public final class Admission {
         return !commandSteps.isEmpty();
     }
 
+    /** Returns whether a command step has run since {@code maxStartMillis}, and a fence would not abort it yet. */
+    public boolean hasBlockingStep(long maxStartMillis) {
+        long minStartMillis = context.getMonotonicMillis() - CallRunner.BLOCKING_STEP_TIMEOUT_MILLIS;
+        for (ActiveStep step : commandSteps) {
+            if (step.startMillis > minStartMillis && step.startMillis <= maxStartMillis) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns a time before which no child request that is yet to enter the outbox has its id. */
     public long getIdFloorMillis() {
         long floor = context.ids.getFloorMillis();
@@ -140,7 +151,7 @@ public final class Admission {
             }
         } else if (call.stepCount == 0 && !context.ownsKey(call.key)) {
             parts.runner.redirect(call, context.topology.followSplits(context.info.id(), call.key));
-        } else if (parts.handover.holdsCall(call)) {
+        } else if (parts.handover.holdsCall(call) || !session.loadKey(call.key)) {
             parked.add(call);
         } else if (parts.policy.refusesCall(call)) {
             context.count(Counter.REQUESTS_CONTAINED);
@@ -149,10 +160,12 @@ public final class Admission {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
         } else if (call.attempt != null && !call.attempt.loaded && !parts.resumption.loadJournal(call, call.attempt)) {
             parked.add(call);
-        } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands())) {
+        } else if (call.requiredEpoch > epoch || isFenced(call)) {
             parts.holds.beginHold(call, nowMillis);
             parked.add(call);
         } else if (!call.query && session.isBacklogFull()) {
+            parked.add(call);
+        } else if (parts.replayGate.throttlesCall(call, nowMillis)) {
             parked.add(call);
         } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
             startStep(call, nowMillis);
@@ -161,6 +174,11 @@ public final class Admission {
         } else {
             startLookup(call);
         }
+    }
+
+    private boolean isFenced(Call call) {
+        return ((!call.query && parts.repair.isHoldingCommands()) || parts.replayGate.holdsCall(call))
+                && !Reconciliations.isPartOfRepair(call);
     }
 
     /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
@@ -208,11 +226,12 @@ public final class Admission {
         } else if (reservation != null && reservation.excludesCall(call)) {
             reservation.addWaiter(call);
         } else if (!parts.repair.compensate(key)
-                || !RerunGuard.prepareStep(parts, call)
+                || parts.reconciliations.holdsCall(call)
                 || !assignId(call, nowMillis)) {
             parked.add(call);
         } else {
             key.locked = true;
+            parts.replayGate.onAdmitted(call, nowMillis);
             parts.holds.endHold(call);
             ActiveStep step = new ActiveStep(parts, call, key, nowMillis);
             if (!call.query) {

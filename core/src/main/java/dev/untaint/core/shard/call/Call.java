@@ -83,9 +83,6 @@ public final class Call {
 
     @Nullable ActiveStep step;
 
-    /** Present from the first step of a command handler in a resubmitted request. */
-    @Nullable RerunGuard guard;
-
     int stepCount;
     List<CallOutput> callOutputs = List.of();
 
@@ -93,6 +90,10 @@ public final class Call {
     long writePosition;
     /** Must be durable before the call counts as confirmed. */
     long readPosition;
+    /** Of a callee's last record, if only a replay needs it. It delays the confirmation, but not the reply. */
+    long endPosition;
+    /** The request's root handler is resubmittable, so the request is acknowledged only with all its records. */
+    boolean replayable;
     /** The last record that has changed a child request's marker, or 0. */
     long markerPosition;
 
@@ -173,11 +174,7 @@ public final class Call {
 
     /** Returns null if the service has the handler, and of the expected kind. */
     @Nullable String findHandlerError(ShardContext context) {
-        HandlerInfo info = context.code.findHandler(handler);
-        return info != null && info.query() == queryHandler
-                ? null
-                : "service " + context.info.service() + " has no " + (info == null ? "handler " : "query handler ")
-                        + handler;
+        return HandlerInfo.findError(context.code.findHandler(handler), context.info.service(), handler, queryHandler);
     }
 
     boolean isRoot() {
@@ -200,13 +197,5 @@ public final class Call {
 
     boolean hasEnded() {
         return state == State.ENDED;
-    }
-
-    int getDepth() {
-        int depth = isRoot() ? 0 : 1;
-        for (int offset = 0; offset < path.length(); offset++) {
-            depth += path.charAt(offset) == '.' ? 1 : 0;
-        }
-        return depth;
     }
 }

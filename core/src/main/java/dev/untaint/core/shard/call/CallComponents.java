@@ -23,8 +23,10 @@ public final class CallComponents {
     public final GracefulStop stop;
     public final HoldStatistics holds;
     public final KeyHandover handover;
+    public final ReplayGate replayGate;
     public final PolicyFollower policy;
     public final RequestEndReporter endReporter;
+    public final Reconciliations reconciliations;
 
     final SessionScope session;
     final ShardContext context;
@@ -75,14 +77,16 @@ public final class CallComponents {
         stop = new GracefulStop(this);
         holds = new HoldStatistics(context);
         handover = new KeyHandover(this);
+        replayGate = new ReplayGate(this);
         policy = new PolicyFollower(this);
         endReporter = new RequestEndReporter(this);
+        reconciliations = new Reconciliations(this);
     }
 
     public void restore(RecoveredState state) {
-        policy.resubmitter.restore(state);
         recorder.codeVersions.restore(state);
         cleaner.restore(state);
+        journal.restore(state);
     }
 
     /** Frees what the journal of resumable calls no longer needs. Call it at each tick. */

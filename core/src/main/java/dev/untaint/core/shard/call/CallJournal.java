@@ -5,14 +5,17 @@ import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.JournalLayout;
 import dev.untaint.core.store.StoredCall;
 import dev.untaint.core.store.Table;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class CallJournal {
     /** For how long an idempotency key identifies its command. */
     static final long KEY_LIFETIME_MILLIS = 24 * 3_600_000L;
+
+    private static final int MAX_STORED_OPEN_CALLS = 4_096;
 
     /** {@code position} is that of the call's last record, or 0 if the store has that. */
     record Entry(StoredCall call, long position) {}
@@ -40,9 +45,22 @@ final class CallJournal {
 
     private final Map<KeyDigest, Long> unstoredRequestIds = new HashMap<>();
 
+    /** Has each call whose last record is stored and no end, if its request id exceeds {@link #maxUntrackedId}. */
+    private final Set<CallId> storedOpenCalls = new HashSet<>();
+
+    private long maxUntrackedId = Long.MAX_VALUE;
+
+    /** Each call with a greater request id is in {@link #unstored}. Ids increase, so a new call needs no read. */
+    private long maxStoredId = Long.MAX_VALUE;
+
     CallJournal(SessionScope session, ShardContext context) {
         this.session = session;
         this.context = context;
+    }
+
+    void restore(RecoveredState state) {
+        maxStoredId = state.maxCallRequestId();
+        maxUntrackedId = maxStoredId;
     }
 
     void add(StreamRecord.Step step, ResumePoint point, long position) {
@@ -55,16 +73,28 @@ final class CallJournal {
 
     void removeStoredEntries() {
         while (!unstored.isEmpty() && session.isStored(unstored.firstEntry().getValue().position)) {
-            StoredCall call = unstored.pollFirstEntry().getValue().call;
+            Map.Entry<CallId, Entry> stored = unstored.pollFirstEntry();
+            StoredCall call = stored.getValue().call;
+            trackStoredCall(stored.getKey(), call);
             if (call.owner() instanceof CallOwner.Client client) {
                 unstoredRequestIds.remove(new KeyDigest(client), call.request().id());
             }
         }
     }
 
+    private void trackStoredCall(CallId id, StoredCall call) {
+        maxStoredId = Math.max(maxStoredId, id.requestId());
+        if (call.output() != null) {
+            storedOpenCalls.remove(id);
+        } else if (storedOpenCalls.add(id) && storedOpenCalls.size() > MAX_STORED_OPEN_CALLS) {
+            storedOpenCalls.clear();
+            maxUntrackedId = maxStoredId;
+        }
+    }
+
     @Nullable Entry findCall(CallId id) {
         Entry entry = unstored.get(id);
-        if (entry != null) {
+        if (entry != null || id.requestId() > maxStoredId) {
             return entry;
         }
         byte[] value = context.store.get(JournalLayout.createCallKey(id.requestId(), id.callPath()));
@@ -93,7 +123,8 @@ final class CallJournal {
 
     /** Returns whether the call has a record, and no durable end. */
     boolean isOpen(CallId id) {
-        Entry entry = findCall(id);
+        Entry entry =
+                id.requestId() <= maxUntrackedId || storedOpenCalls.contains(id) ? findCall(id) : unstored.get(id);
         return entry != null && (entry.call.output() == null || !session.stream.isDurable(entry.position));
     }
 }

@@ -13,6 +13,7 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.StepEnds;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class CallRunner {
     /** Beyond this many, new calls fail. Ingress limits keep a shard far below it, unless a handler recurses widely. */
     private static final int MAX_CALLS = 100_000;
     /** A step that delays a fence or, by a reservation, other steps for this long is aborted. */
-    private static final long BLOCKING_STEP_TIMEOUT_MILLIS = 2_000;
+    static final long BLOCKING_STEP_TIMEOUT_MILLIS = 2_000;
 
     private final CallComponents parts;
     private final SessionScope session;
@@ -57,6 +58,7 @@ public final class CallRunner {
 
     public void startRoot(Call call) {
         call.callBudget = context.options.limits().maxCallsPerRequest();
+        call.replayable = !call.query && isResubmittable(call.handler);
         start(call);
     }
 
@@ -159,11 +161,12 @@ public final class CallRunner {
     }
 
     /** A request that is recorded as successful may write when it is resubmitted, even if it has only read. */
-    private boolean canBeResubmitted(Call call, @Nullable CallOutput output) {
-        if (call.query || !call.isRoot() || output == null || output.outcome() != Outcome.OK) {
-            return false;
-        }
-        HandlerInfo handler = context.code.findHandler(call.handler);
+    private static boolean canBeResubmitted(Call call, @Nullable CallOutput output) {
+        return call.replayable && call.isRoot() && output != null && output.outcome() == Outcome.OK;
+    }
+
+    private boolean isResubmittable(String handlerName) {
+        HandlerInfo handler = context.code.findHandler(handlerName);
         return handler != null && handler.resubmittable();
     }
 
@@ -177,27 +180,7 @@ public final class CallRunner {
                         "max_resumable_steps",
                         ResumePoint.MAX_RECORD_COUNT);
             }
-            return switch (result) {
-                case StepResult.Return(byte[] output) -> {
-                    Limits.check("output", output.length, "max_step_bytes", Limits.MAX_STEP_BYTES);
-                    yield new CallOutput(Outcome.OK, output);
-                }
-                case StepResult.Fail(Outcome outcome, String message) -> {
-                    // The other outcomes have a meaning in the protocol, so a handler cannot claim them.
-                    Outcome allowed = switch (outcome) {
-                        case INVALID_REQUEST -> outcome;
-                        case UNAVAILABLE -> Outcome.ofInterruption(call.mayHaveOutputs());
-                        case OUTCOME_UNKNOWN -> Outcome.ofInterruption(call.mayHaveOutputs() || call.attempt != null);
-                        default -> Outcome.HANDLER_FAILED;
-                    };
-                    yield CallOutput.createFailure(allowed, message);
-                }
-                case StepResult.Sleep(long millis) -> {
-                    Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
-                    yield null;
-                }
-                case StepResult.Call _, StepResult.Await _, StepResult.AwaitConfirmations _, StepResult.Defer _ -> null;
-            };
+            return StepEnds.findOutput(result, call.mayHaveOutputs(), call.attempt != null);
         } catch (StepException error) {
             return error.toOutput();
         }
@@ -239,14 +222,17 @@ public final class CallRunner {
         call.deadlineMillis = Call.NO_DEADLINE;
         // A caller's next read can overlap with a leaf's commit. Above a leaf, an early reply mostly adds a message.
         boolean readOnlyLeaf = call.writePosition == 0 && call.callCount == 0;
-        if ((call.queryHandler || readOnlyLeaf) && call.origin instanceof IncomingCalls.Caller caller) {
+        if ((call.queryHandler || readOnlyLeaf || call.endPosition != 0)
+                && call.origin instanceof IncomingCalls.Caller caller) {
             parts.confirmations.awaitWrites(call, () -> replyEarly(call, caller, output));
+
         } else {
             parts.confirmations.awaitSubtree(call, () -> end(call, output));
         }
     }
 
     private void replyEarly(Call call, IncomingCalls.Caller caller, CallOutput output) {
+        call.readPosition = Math.max(call.readPosition, call.endPosition);
         if (call.unconfirmedCalleeCount == 0 && session.stream.isDurable(call.readPosition)) {
             end(call, output);
         } else {

@@ -1,14 +1,17 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.store.JournalLayout;
 import dev.untaint.core.store.KeyedEffect;
+import dev.untaint.core.store.PairingLayout;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one step of a command that runs anew from repeating an effect that an aborted run has attempted. An emit is
  * paired with an earlier effect of its key and type: one with its payload, or else the first that has no partner. It is
- * withheld unless a repair has cancelled or compensated that effect. It belongs to the holder of the key's lock.
+ * {@link WithheldEmits withheld} unless a repair has cancelled or compensated that effect. It belongs to the holder of
+ * the key's lock.
  */
 final class EmitPairing {
     private static final class EarlierEffect {
@@ -49,20 +53,40 @@ final class EmitPairing {
             KeyedEffect stored = row.getValue();
             if (JournalLayout.parseRunId(row.getKey()) != run.requestId()
                     && !stored.isPairing()
+                    && !effectsById.containsKey(JournalLayout.parseEffectId(row.getKey()))
                     && stored.key().equals(key)) {
                 long id = JournalLayout.parseEffectId(row.getKey());
-                var effect = new EarlierEffect(id, store.get(Table.UNREVERSED_EFFECT.createKey(id)) != null);
-                effectsById.put(id, effect);
-                addEffect(stored, effect);
+                EffectPairing pairing = PairingLayout.readEffectPairing(store, key, id);
+                // Any other effect still has the emit that created it, as in the sender of a redelivered child.
+                if (pairing != null || JournalLayout.parseRunId(row.getKey()) < run.rootRunId()) {
+                    EarlierEffect effect = readEffect(store, id, pairing);
+                    effectsById.put(id, effect);
+                    addEffect(stored, effect);
+                }
             }
         }
         for (Map.Entry<byte[], KeyedEffect> row : rows) {
             EarlierEffect effect = effectsById.get(JournalLayout.parseEffectId(row.getKey()));
             if (effect != null && JournalLayout.parseRunId(row.getKey()) == run.requestId()) {
                 effect.paired = true;
-                effect.pairedByPayload = row.getValue().equals(KeyedEffect.createPairing(key, true));
+                effect.pairedByPayload |= row.getValue().equals(KeyedEffect.createPairing(key, true));
             }
         }
+    }
+
+    private static EarlierEffect readEffect(Store store, long id, @Nullable EffectPairing pairing) {
+        var effect = new EarlierEffect(
+                id,
+                (pairing != null && !pairing.status().isReversed())
+                        || store.get(Table.UNREVERSED_EFFECT.createKey(id)) != null);
+        if (pairing != null && pairing.emit() != null && pairing.effect() != null) {
+            // As in a repair, only the same payload displaces an emit, and never one of the same request and payload.
+            effect.paired = true;
+            effect.pairedByPayload = pairing.emit().request().id()
+                            == pairing.effect().ownerId()
+                    && Arrays.equals(pairing.emit().payload(), pairing.effect().payload());
+        }
+        return effect;
     }
 
     private void addEffect(KeyedEffect stored, EarlierEffect effect) {

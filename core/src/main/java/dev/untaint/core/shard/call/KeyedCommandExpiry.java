@@ -29,6 +29,9 @@ final class KeyedCommandExpiry {
 
         long scanMillis = Long.MIN_VALUE;
 
+        /** When {@link #firstKey} is reset, to find the entries that repairs have added before it. */
+        long fullScanMillis = Long.MIN_VALUE;
+
         Cursor(Table table, long lifetimeMillis) {
             this.table = table;
             this.lifetimeMillis = lifetimeMillis;
@@ -38,6 +41,10 @@ final class KeyedCommandExpiry {
         void scanIfDue(long nowMillis) {
             if (nowMillis >= scanMillis) {
                 scanMillis = Long.MAX_VALUE;
+                if (nowMillis >= fullScanMillis) {
+                    fullScanMillis = nowMillis + lifetimeMillis;
+                    firstKey = table.getPrefix();
+                }
                 long cutoffMillis = context.getClusterMillis() - lifetimeMillis - MARGIN_MILLIS;
                 session.storeWriter.submit(() -> readExpiredRows(cutoffMillis), session.guard(this::deleteRows));
             }
@@ -50,10 +57,16 @@ final class KeyedCommandExpiry {
                     table.getPrefix(),
                     firstKey,
                     (key, value) -> Ids.getTimeMillis(Table.parseId(key)) < cutoffMillis
-                            && rows.add(createRow(table, key, value))
-                            && rows.size() < TableScan.PAGE_ENTRIES
-                            && rows.getLast().keys.size() < TableScan.PAGE_ENTRIES);
+                            && (isRetained(key, cutoffMillis)
+                                    || (rows.add(createRow(table, key, value))
+                                            && rows.size() < TableScan.PAGE_ENTRIES
+                                            && rows.getLast().keys.size() < TableScan.PAGE_ENTRIES)));
             return rows;
+        }
+
+        /** The lifetime of an entry that a repair has added starts at that repair, however old the aborted run is. */
+        boolean isRetained(byte[] key, long cutoffMillis) {
+            return table == Table.KEYED_EFFECT && JournalLayout.parseRepairMillis(key) >= cutoffMillis;
         }
 
         void deleteRows(List<Row> rows) {

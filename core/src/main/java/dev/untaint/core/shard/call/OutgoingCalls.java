@@ -56,7 +56,8 @@ public final class OutgoingCalls {
                     callerConfirmed,
                     target.input(),
                     callBudget,
-                    caller.query ? Timestamps.NONE : session.clock.getTimestamp());
+                    caller.query ? Timestamps.NONE : session.clock.getTimestamp(),
+                    caller.replayable);
         }
     }
 
@@ -200,16 +201,7 @@ public final class OutgoingCalls {
         Call caller = join.caller;
         Limits limits = context.options.limits();
         int callBudget = caller.callBudget - caller.callCount;
-        Limits.check(
-                "call count",
-                (long) limits.maxCallsPerRequest() - callBudget,
-                "max_calls_per_request",
-                limits.maxCallsPerRequest());
-        Limits.check("call depth", caller.getDepth() + 1L, "max_call_depth", limits.maxCallDepth());
-        if (caller.queryHandler && !target.queryHandler()) {
-            throw new StepException(
-                    Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
-        }
+        limits.checkCall(caller.path, caller.queryHandler, target, (long) limits.maxCallsPerRequest() - callBudget);
         int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
                 .id();
         caller.outputSourceCount += target.queryHandler() ? 0 : 1;

@@ -37,6 +37,14 @@ public final class PendingReplies {
     /** Bounds the damage of a call that makes its receiver fail. */
     private static final int MAX_LOST_ATTEMPTS = 2;
 
+    /**
+     * A new owner gets this many held calls, and then twice as many after each interval and probe. With cold code and
+     * caches, it would answer none of them until it had started all.
+     */
+    private static final int FIRST_BATCH_SIZE = 16;
+
+    private static final long BATCH_INTERVAL_MILLIS = 30;
+
     /** Sends a message to a shard. */
     @FunctionalInterface
     public interface Sender {
@@ -87,9 +95,11 @@ public final class PendingReplies {
     }
 
     private static final class Outage {
-        final long startMillis;
+        long startMillis;
         final Set<Entry> heldEntries = new LinkedHashSet<>();
         long probeMillis;
+        long nextBatchMillis = Long.MIN_VALUE;
+        int batchSize = Integer.MAX_VALUE;
         /** The owner answers, and still takes the calls of the requests that it runs. */
         boolean finishingCalls;
 
@@ -154,10 +164,20 @@ public final class PendingReplies {
     }
 
     public void onProbeReply(int shardId) {
-        Outage outage = outages.remove(shardId);
-        if (outage != null) {
-            sendHeldEntries(outage, _ -> true);
+        Outage outage = outages.get(shardId);
+        long now = clock.getMonotonicMillis();
+        if (outage == null || now < outage.nextBatchMillis) {
+            return;
         }
+        int batchSize = outage.batchSize;
+        if (outage.heldEntries.size() <= batchSize) {
+            outages.remove(shardId);
+        } else {
+            outage.startMillis = now;
+            outage.nextBatchMillis = now + BATCH_INTERVAL_MILLIS;
+            outage.batchSize *= 2;
+        }
+        sendHeldEntries(outage, outage.heldEntries.stream().limit(batchSize).toList());
     }
 
     public void onRefused(int shardId, CallMessage.Refused refusal) {
@@ -169,7 +189,9 @@ public final class PendingReplies {
             holdEntry(entry).finishingCalls = refusal.finishingCalls();
         } else if (outage != null && refusal.finishingCalls()) {
             outage.finishingCalls = true;
-            sendHeldEntries(outage, held -> !held.refused);
+            sendHeldEntries(
+                    outage,
+                    outage.heldEntries.stream().filter(held -> !held.refused).toList());
         } else if (outage != null && !refusal.reason().isEmpty()) {
             failHeldEntries(outage, refusal.reason());
         }
@@ -199,8 +221,10 @@ public final class PendingReplies {
                 entry.deadlineMillis = clock.getMonotonicMillis() + PREVIOUS_OWNER_TIMEOUT_MILLIS;
             }
         }
-        if (outages.containsKey(shardId)) {
-            sendProbe(shardId, outages.get(shardId));
+        Outage outage = outages.get(shardId);
+        if (outage != null) {
+            outage.batchSize = FIRST_BATCH_SIZE;
+            sendProbe(shardId, outage);
         }
     }
 
@@ -278,8 +302,8 @@ public final class PendingReplies {
         return outage;
     }
 
-    private void sendHeldEntries(Outage outage, Predicate<Entry> condition) {
-        for (Entry entry : outage.heldEntries.stream().filter(condition).toList()) {
+    private void sendHeldEntries(Outage outage, List<Entry> batch) {
+        for (Entry entry : batch) {
             outage.heldEntries.remove(entry);
             heldCount--;
             entry.held = false;

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PolicyFollower {
 
-    public final Resubmitter resubmitter;
-    final WriteGuards writeGuards;
-
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
@@ -33,8 +30,6 @@ public final class PolicyFollower {
         session = parts.session;
         context = parts.context;
         effectHolds = parts.effects.holds;
-        resubmitter = new Resubmitter(parts);
-        writeGuards = new WriteGuards(parts);
     }
 
     public Policy getPolicy() {
@@ -47,7 +42,8 @@ public final class PolicyFollower {
                 && call.isRoot()
                 && call.childDueMillis == 0
                 && !call.query
-                && policy.findContainment(call.request.principal()) != null;
+                && policy.findContainment(call.request.principal()) != null
+                && !call.request.isReconciler();
     }
 
     public void onPolicy(Policy next) {
@@ -81,13 +77,10 @@ public final class PolicyFollower {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
             case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
-            case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
-            case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
         }
     }
 
     public void onTick(long nowMillis) {
-        writeGuards.onTick(nowMillis);
 
         if (policy.version() > 0) {
             if (verdictEpoch != parts.repair.getEpoch()) {
@@ -97,7 +90,6 @@ public final class PolicyFollower {
                 heldCountKnown = true;
                 effectHolds.onTick(nowMillis);
             }
-            resubmitter.onTick(nowMillis);
             if (!createStatus().equals(reportedStatus)) {
                 parts.repair.scheduleStatus();
             }

@@ -16,7 +16,6 @@ import dev.untaint.core.step.StepParameters;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
 import dev.untaint.core.store.JournalLayout;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,6 @@ final class Reexecution {
     private final Call call;
     private final Attempt attempt;
     private final int recordCount;
-    private final List<Op> outputs = new ArrayList<>();
 
     private int recordIndex;
 
@@ -74,17 +72,7 @@ final class Reexecution {
         }
 
         @Override
-        public void checkSend(String service, String key, String handler, byte[] input) {
-            if (call.request.rerun() != null) {
-                outputs.add(new Op.Send(Ids.NONE, service, key, handler, input, 0));
-            }
-        }
-
-        @Override
         public long withholdEmit(Op.Emit emit) {
-            if (call.request.rerun() != null) {
-                outputs.add(emit);
-            }
             return recorded.isWithheld(emit) ? emit.effectId() : Ids.NONE;
         }
 
@@ -106,7 +94,6 @@ final class Reexecution {
         call.enterState(Call.State.RUNNING);
         call.stepCount = recordCount;
         call.transcript.recordCount = recordCount;
-        attempt.repeatedOutputs = outputs;
         StreamRecord.Step last = readRecord(recordCount - 1);
         if (last != null) {
             call.transcript.stepIndex = last.details().stepIndex();

@@ -16,12 +16,12 @@ import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
-import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.RecordedStep;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.StoredSend;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,14 +59,18 @@ final class StepRecorder {
         }
         if (output == null && result instanceof StepResult.AwaitConfirmations && ops.isEmpty()) {
             call.transcript.observedTimeMillis = hasReadTime(step) ? step.getTimeMillis() : 0;
+        } else if (output != null && call.origin instanceof Reconciliations.KeyQueue queue) {
+            // A failed step would record observations, by which a later repair could remove it.
+            if (output.outcome() == Outcome.OK) {
+                commitCommandStep(step, ops, result, output);
+            }
+            queue.recordEnd(output);
         } else if (!call.query) {
             boolean failed = output != null && output.outcome() != Outcome.OK;
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
-            if (call.guard != null) {
-                call.guard
-                        .takeRecords(failed)
-                        .forEach(record -> call.writePosition = parts.policy.appendWithheld(record));
+            if (!failed && call.request.rerun() != null) {
+                step.getWithheldRecords().forEach(record -> call.writePosition = parts.policy.appendWithheld(record));
             }
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= parts.repair.isUnderRepair(call.key, ops);
@@ -97,7 +101,7 @@ final class StepRecorder {
         StepDetails details = detailed ? createDetails(step, ops, digest, output) : StepDetails.NONE;
         codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
-                call.guard == null ? call.request : call.guard.getRecordedRequest(),
+                call.request,
                 call.path,
                 call.key,
                 call.handler,
@@ -110,9 +114,10 @@ final class StepRecorder {
                 detailed ? session.clock.createTimestamp(step.getTimeMillis()) : Timestamps.NONE,
                 details);
         long position = session.stream.append(record);
-        parts.policy.writeGuards.onStep(record, position);
         if (awaited) {
             call.readPosition = position;
+        } else if (trackingEnabled && call.replayable && output != null) {
+            call.endPosition = position;
         }
         if (record.childDueMillis() != 0) {
             call.markerPosition = position;
@@ -123,7 +128,8 @@ final class StepRecorder {
             parts.journal.add(record, point, position);
         }
         if (call.keyedRun != null && !details.pairedEmits().isEmpty()) {
-            parts.resumption.onEmitsPaired(position);
+            WithheldEmits withheld = step.getWithheldEmits();
+            parts.resumption.onEmitsPaired(withheld == null ? position : withheld.appendRecords(parts, record));
             context.count(
                     Counter.EFFECTS_NOT_REPEATED,
                     details.pairedEmits().stream()
@@ -236,6 +242,7 @@ final class StepRecorder {
 
     private void applyOps(ActiveStep step, StreamRecord.Step record, long position) {
         Call call = step.call;
+        LongSet withheldIds = record.details().collectWithheldIds();
         for (Op op : record.ops()) {
             switch (op) {
                 case Op.Write write -> {
@@ -244,9 +251,8 @@ final class StepRecorder {
                 }
                 case Op.Send send ->
                     parts.outbox.add(new StoredSend(record.request(), call.epoch, send, call.keyedRun), position);
-                case Op.Emit emit ->
-                    parts.effects.add(
-                            new StoredEffect(call.key, call.request.id(), call.request.principal(), emit), position);
+                case Op.Emit emit when withheldIds.contains(emit.effectId()) -> {}
+                case Op.Emit emit -> parts.effects.add(new StoredEffect(call.key, record.request(), emit), position);
                 case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {
                     continue;
                 }
@@ -255,10 +261,9 @@ final class StepRecorder {
         }
     }
 
-    /** A resubmission skips a request whose outcome is not recorded. */
-    private boolean isResubmittableClientRequest(Call call) {
-        HandlerInfo handler = context.code.findHandler(call.handler);
-        return call.request.parentId() == Ids.NONE && handler != null && handler.resubmittable();
+    /** A replay stops a request whose outcome is not recorded. */
+    private static boolean isResubmittableClientRequest(Call call) {
+        return call.replayable && call.request.parentId() == Ids.NONE;
     }
 
     /** Keeps only what the store needs. */

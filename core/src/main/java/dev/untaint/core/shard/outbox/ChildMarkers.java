@@ -53,6 +53,9 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
         }
     }
 
+    /** The outcome of a resumed child. Its marker in the store has it from {@code position} on. */
+    private record UnstoredOutcome(Outcome outcome, long position) {}
+
     private final SessionScope session;
     private final ShardContext context;
     private final DueQueueGroup<Marker> queues;
@@ -60,6 +63,8 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
 
     /** The markers in memory. */
     private final Long2ObjectOpenHashMap<Marker> markers = new Long2ObjectOpenHashMap<>();
+    /** By child id, in the order of their positions. The backlog of the store bounds them. */
+    private final LinkedHashMap<Long, UnstoredOutcome> unstoredOutcomes = new LinkedHashMap<>();
 
     private long expiryMillis;
 
@@ -93,6 +98,10 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
 
     /** Returns null if the child has no marker. Throws what a read of the store throws. */
     public @Nullable Outcome findOutcome(long childId) {
+        UnstoredOutcome unstored = unstoredOutcomes.get(childId);
+        if (unstored != null) {
+            return unstored.outcome;
+        }
         Marker marker = markers.get(childId);
         if (marker == null && getSender(Ids.getShardId(childId)).markers.hasSpilledEntries()) {
             marker = readMarker(context.store, childId);
@@ -106,8 +115,9 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
         addMarker(marker);
     }
 
-    /** A resumed child has ended. If its marker is spilled, the journal has the outcome until the store does. */
+    /** A resumed child has ended. Its marker may be spilled, so {@code outcome} is kept until the store has it. */
     public void updateOutcome(long childId, Outcome outcome) {
+        unstoredOutcomes.putLast(childId, new UnstoredOutcome(outcome, session.stream.getLastPosition()));
         Marker marker = markers.get(childId);
         if (marker != null) {
             marker.outcome = outcome;
@@ -115,6 +125,10 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
     }
 
     public void onTick(long nowMillis) {
+        while (!unstoredOutcomes.isEmpty()
+                && session.isStored(unstoredOutcomes.firstEntry().getValue().position)) {
+            unstoredOutcomes.pollFirstEntry();
+        }
         if (nowMillis >= expiryMillis && session.isDispatching(nowMillis)) {
             expiryMillis = nowMillis + EXPIRY_INTERVAL_MILLIS;
             senders.forEach(this::expireMarkers);

@@ -106,11 +106,12 @@ public final class EffectHolds {
     }
 
     void add(StoredEffect effect, boolean wasHeld, LongConsumer release) {
-        Containment containment = host.getPolicy().findContainment(effect.principal());
-        boolean own = containment != null && Ids.getTimeMillis(effect.requestId()) >= containment.fromMillis();
+        Containment containment =
+                host.getPolicy().findContainment(effect.request().principal());
+        boolean own = containment != null && Ids.getTimeMillis(effect.request().id()) >= containment.fromMillis();
         awaitingEnd.put(
                 effect.emit().effectId(),
-                new Item(effect.requestId(), own, wasHeld || rechecking, context.getMonotonicMillis(), release));
+                new Item(effect.request().id(), own, wasHeld || rechecking, context.getMonotonicMillis(), release));
     }
 
     /** Returns whether {@code child} must not start. If so, it is checked, so that a later delivery may succeed. */

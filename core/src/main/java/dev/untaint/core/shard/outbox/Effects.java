@@ -6,10 +6,12 @@ import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.TableScan;
+import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,7 +53,10 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         EXECUTED
     }
 
+    private record Replacement(StoredEffect effect, long position) {}
+
     public final EffectHolds holds;
+    public final EffectResults results;
 
     private final SessionScope session;
     private final ShardContext context;
@@ -62,6 +67,9 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     /** By effect id, in ascending order: the position of the record that removes it, until the store has that. */
     private final Long2LongLinkedOpenHashMap removalPositions = new Long2LongLinkedOpenHashMap();
+
+    /** Like {@link #removalPositions}, for a spilled entry that may be read before the store has its replacement. */
+    private final Long2ObjectLinkedOpenHashMap<Replacement> replacements = new Long2ObjectLinkedOpenHashMap<>();
 
     private final List<PendingEffect> attempting = new ArrayList<>();
     private final Set<String> missingTypes = new HashSet<>();
@@ -77,11 +85,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private long checkingBytes;
     private long lastExecutionPosition;
 
-    public Effects(SessionScope session, ShardContext context, OutboxHost host) {
+    public Effects(SessionScope session, ShardContext context, OutboxHost host, Outbox outbox) {
         this.host = host;
         this.session = session;
         this.context = context;
         holds = new EffectHolds(session, context, host, this);
+        results = new EffectResults(session, context, host, outbox);
         queues = new DueQueueGroup<>(session, context, this);
         waiting = queues.createQueue();
         unchecked = queues.createQueue();
@@ -207,11 +216,6 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
     }
 
-    /** Like {@link #getState}, but also valid during the recovery, when it returns false. */
-    public boolean isKnownAsExecuted(long effectId) {
-        return session.isRecovered() && getState(effectId) == State.EXECUTED;
-    }
-
     /** Runs {@code action} when the state of {@code effectId} may no longer be {@link State#ATTEMPTING}. */
     public void awaitAttempt(long effectId, Runnable action) {
         PendingEffect entry = entries.get(effectId);
@@ -233,12 +237,40 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         removalPositions.put(effectId, position);
     }
 
+    /** Replaces the pending effect with the id of {@code effect}, atomically with the record just appended. */
+    public void replace(StoredEffect effect) {
+        var replacement = new Replacement(effect, session.stream.appendAttached(effect.toRecord()));
+        PendingEffect entry = entries.get(effect.emit().effectId());
+        if (entry == null) {
+            replacements.putAndMoveToLast(effect.emit().effectId(), replacement);
+            return;
+        }
+        applyReplacement(entry, replacement);
+        boolean wasQueued = entry.checking || entry.dequeue();
+        cancelCheck(entry);
+        if (wasQueued) {
+            entry.dueMillis =
+                    entry.state == State.NOT_ATTEMPTED ? PendingEffect.getFirstDueMillis(effect) : entry.dueMillis;
+            enqueueIfOwned(entry);
+        }
+    }
+
+    private static void applyReplacement(PendingEffect entry, Replacement replacement) {
+        entry.stored = replacement.effect;
+        entry.spillPosition = replacement.position;
+        entry.clearedPolicyVersion = 0;
+    }
+
     public void onTick(long nowMillis) {
         startAttempts();
         excessCount = backlog.updateExcessCount(nowMillis, waiting.hasDueEntry(context.getDueClockMillis()));
         while (!removalPositions.isEmpty()
                 && removalPositions.get(removalPositions.firstLongKey()) <= session.storeWriter.getAppliedPosition()) {
             removalPositions.removeFirstLong();
+        }
+        while (!replacements.isEmpty()
+                && replacements.get(replacements.firstLongKey()).position <= session.storeWriter.getAppliedPosition()) {
+            replacements.removeFirst();
         }
         queues.trim();
     }
@@ -293,6 +325,10 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         if (pending) {
             entries.put(entry.id, entry);
         }
+        Replacement replacement = replacements.remove(entry.id);
+        if (replacement != null) {
+            applyReplacement(entry, replacement);
+        }
         return pending;
     }
 
@@ -314,6 +350,10 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         entries.remove(entry.id);
         pendingCount--;
         entry.dequeue();
+        cancelCheck(entry);
+    }
+
+    private void cancelCheck(PendingEffect entry) {
         if (entry.checking) {
             endCheck(entry);
             holds.remove(entry.id);
@@ -339,8 +379,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         String type = entry.stored.emit().type();
         if (host.isKeyDraining(entry.stored.key())) {
             draining.add(entry);
-        } else if (host.isMemberEffect(entry.id)) {
-            retryLater(entry); // The repair removes it.
+        } else if (host.isAwaitingRepair(entry.id, entry.stored.key())) {
+            retryLater(entry);
+        } else if (entry.state == State.NOT_ATTEMPTED
+                && entry.dueMillis < PendingEffect.getFirstDueMillis(entry.stored)) {
+            entry.dueMillis = PendingEffect.getFirstDueMillis(entry.stored); // It was replaced while it was spilled.
+            waiting.add(entry);
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
             backlog.onDeferred();
             unchecked.add(entry);
@@ -382,21 +426,31 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     /** After a pause, another owner may have executed and compensated the effect before the acknowledgement is read. */
     private void executeIfOwner(PendingEffect entry) {
         if (!session.stream.hasLease(context.getMonotonicMillis())) {
-            session.execute(() -> endAttempt(entry, false));
+            session.execute(() -> endAttempt(entry, false, () -> {}));
             return;
         }
         Op.Emit emit = entry.stored.emit();
-        context.code.executeEffect(
-                entry.id, emit.type(), emit.payload(), session.guard(succeeded -> endAttempt(entry, succeeded)));
+        ServiceCode.ResultHandler handler = context.code.findResultHandler(emit.type());
+        if (handler != null) {
+            results.startAttempt(
+                    entry, handler, (succeeded, appendResult) -> endAttempt(entry, succeeded, appendResult));
+        } else {
+            context.code.executeEffect(
+                    entry.id,
+                    emit.type(),
+                    emit.payload(),
+                    session.guard(succeeded -> endAttempt(entry, succeeded, () -> {})));
+        }
     }
 
-    private void endAttempt(PendingEffect entry, boolean succeeded) {
+    private void endAttempt(PendingEffect entry, boolean succeeded, Runnable appendResult) {
         attempting.remove(entry);
         entry.state = State.ATTEMPTED;
         context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
         if (entries.containsKey(entry.id) && succeeded) {
             backlog.onConsumed();
             lastExecutionPosition = session.stream.append(new StreamRecord.EffectExecuted(entry.id));
+            appendResult.run();
             remove(entry.id, lastExecutionPosition);
         } else if (entries.containsKey(entry.id)) {
             retryLater(entry);

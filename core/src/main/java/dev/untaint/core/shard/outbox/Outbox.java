@@ -125,6 +125,8 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
     /** Adds a send of the step at {@code position}. */
     public void add(StoredSend stored, long position) {
         PendingSend entry = new PendingSend(stored);
+        entry.addedPosition = position;
+        entry.spillPosition = position;
         if (adoptEntry(entry)) {
             pendingCount++;
             session.stream.runWhenDurable(position, () -> {
@@ -280,7 +282,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         host.lookUpRequest(entry.child, entry.epoch, (undone, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
-            entry.spillPosition = 0;
+            entry.spillPosition = entry.addedPosition;
             if (!undone) {
                 entry.epoch = resultEpoch;
             } else if (!entry.completed) {
@@ -318,9 +320,6 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
         if (outcome.isInterruption()) {
             interruptedChildren.add(ChildSummary.create(entry.child, entry.send), interruptionReason);
-        }
-        if (entry.child.rerun() != null) {
-            host.onRerunEnded(entry.child, entry.send, outcome);
         }
         session.stream.runWhenDurable(position, () -> getRoute(entry).unsettled.remove(entry));
         deliverDueEntries(getRoute(entry));

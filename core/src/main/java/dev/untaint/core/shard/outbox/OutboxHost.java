@@ -1,7 +1,5 @@
 package dev.untaint.core.shard.outbox;
 
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Policy;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -19,8 +17,11 @@ public interface OutboxHost {
     /** Returns whether a repair holds commands, and therefore effects. */
     boolean isHoldingCommands();
 
-    /** Returns whether the activated repair has yet to resolve the effect. */
-    boolean isMemberEffect(long effectId);
+    /** Returns whether the activated repair has yet to resolve or pair the effect, which was emitted on {@code key}. */
+    boolean isAwaitingRepair(long effectId, String key);
+
+    /** Returns the last epoch that the shard has activated. */
+    int getEpoch();
 
     Policy getPolicy();
 
@@ -32,7 +33,4 @@ public interface OutboxHost {
 
     /** Returns a time before which no child request that is yet to enter the outbox has its id. */
     long getIdFloorMillis();
-
-    /** Follows the record that takes a resubmitted request, or a descendant of one, out of the outbox. */
-    void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome);
 }

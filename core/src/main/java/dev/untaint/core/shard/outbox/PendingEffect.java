@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingEffect extends DueQueue.Entry {
     private static final int OVERHEAD_BYTES = 400;
 
-    final StoredEffect stored;
+    StoredEffect stored;
     Effects.State state = Effects.State.NOT_ATTEMPTED;
     int failureCount;
     long clearedPolicyVersion;
@@ -25,12 +25,23 @@ final class PendingEffect extends DueQueue.Entry {
     PendingEffect(StoredEffect stored) {
         super(
                 stored.emit().effectId(),
-                Ids.getTimeMillis(stored.emit().effectId()) + stored.emit().delayMillis(),
+                getFirstDueMillis(stored),
                 OVERHEAD_BYTES
                         + stored.emit().payload().length
                         + stored.key().length()
-                        + stored.principal().length());
+                        + stored.request().principal().length());
         this.stored = stored;
+    }
+
+    static long getFirstDueMillis(StoredEffect stored) {
+        return Ids.getTimeMillis(stored.emit().effectId()) + stored.emit().delayMillis();
+    }
+
+    /**
+     * Returns whether a repair has found that the history lacks the effect's emit. Only then does it await an attempt.
+     */
+    boolean hasLostEmit() {
+        return onAttemptEnded != null;
     }
 
     /** Returns the effect whose entry in {@link Table#EFFECT} has {@code value}. */

@@ -1,5 +1,7 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
@@ -9,6 +11,7 @@ import dev.untaint.core.shard.stream.ShardContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Gives each effect of an activated repair's members its final status, and runs compensators. Every wait and retry is
@@ -24,12 +27,15 @@ final class EffectResolver {
     /** An effect whose attempt or compensator is running. */
     private static final class Resolution {
         final MemberEffect effect;
+        final Consumer<EffectStatus> onResolved;
         long deadlineMillis;
         EffectStatus statusAtDeadline = EffectStatus.UNKNOWN;
         int failureCount;
+        boolean mayBeNewlyExecuted;
 
-        Resolution(MemberEffect effect) {
+        Resolution(MemberEffect effect, Consumer<EffectStatus> onResolved) {
             this.effect = effect;
+            this.onResolved = onResolved;
         }
     }
 
@@ -58,10 +64,7 @@ final class EffectResolver {
     }
 
     boolean isDone() {
-        return !unstarted.hasIrreversible()
-                && !unstarted.hasUndecided()
-                && running.isEmpty()
-                && unstarted.getProblem().isEmpty();
+        return !unstarted.hasIrreversible() && !unstarted.hasUndecided() && running.isEmpty() && !isBlocked();
     }
 
     /** Returns whether {@code effectId}, which is in the outbox, awaits its status. */
@@ -82,15 +85,9 @@ final class EffectResolver {
         if (!session.isDispatching(context.getMonotonicMillis())) {
             return;
         }
-        while (unstarted.hasUndecided()
-                && running.size() < Effects.MAX_CONCURRENT_ATTEMPTS
-                && runningPayloadBytes < MAX_RUNNING_PAYLOAD_BYTES
-                && pacer.hasCapacity()) {
-            Resolution resolution = new Resolution(unstarted.takeUndecided());
-            running.put(resolution.effect.effectId(), resolution);
-            runningPayloadBytes += resolution.effect.payload().length;
-            pacer.charge(2);
-            examine(resolution);
+        while (unstarted.hasUndecided() && hasCapacity() && pacer.hasCapacity()) {
+            MemberEffect effect = unstarted.takeUndecided();
+            startResolution(effect, unstarted.wasPending(effect.effectId()), status -> recordStatus(effect, status));
         }
         while (unstarted.hasIrreversible() && pacer.hasCapacity()) {
             byte[] batch = unstarted.takeIrreversibleBatch();
@@ -100,7 +97,32 @@ final class EffectResolver {
         }
     }
 
-    private void scheduleResume() {
+    /** Returns whether the repair waits for a version of the service that has an effect's type. */
+    boolean isBlocked() {
+        return !unstarted.getProblem().isEmpty();
+    }
+
+    boolean hasCapacity() {
+        return running.size() < Effects.MAX_CONCURRENT_ATTEMPTS && runningPayloadBytes < MAX_RUNNING_PAYLOAD_BYTES;
+    }
+
+    /**
+     * Determines the status of an effect that has lost its emit.
+     *
+     * @param wasPending false only if it was known as executed before the activation
+     * @param onResolved must get the status recorded
+     */
+    void startResolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) {
+        Resolution resolution = new Resolution(effect, onResolved);
+        resolution.mayBeNewlyExecuted = wasPending;
+        running.put(effect.effectId(), resolution);
+        runningPayloadBytes += effect.payload().length;
+        pacer.charge(2);
+        examine(resolution);
+    }
+
+    /** Resumes all of the repair's work, after the events that are queued. */
+    void scheduleResume() {
         if (!scheduled) {
             scheduled = true;
             session.schedule(0, () -> {
@@ -129,9 +151,8 @@ final class EffectResolver {
                 } else if (context.code.hasCompensator(effect.type())) {
                     // If the execution's record were lost, a restart would report a compensated effect as unknown.
                     resolution.deadlineMillis = Long.MAX_VALUE;
-                    long position = unstarted.wasPending(effect.effectId())
-                            ? repair.effects.getLastExecutionPosition()
-                            : startPosition;
+                    long position =
+                            resolution.mayBeNewlyExecuted ? repair.effects.getLastExecutionPosition() : startPosition;
                     session.stream.awaitDurable(position, () -> runCompensator(resolution));
                 } else {
                     resolve(resolution, EffectStatus.IRREVERSIBLE);
@@ -141,6 +162,11 @@ final class EffectResolver {
     }
 
     private void runCompensator(Resolution resolution) {
+        // After a pause, another owner may have resolved the effect, and an operator may have signed it off.
+        if (!session.stream.hasLease(context.getMonotonicMillis())) {
+            session.schedule(Leases.HEARTBEAT_MILLIS, () -> runCompensator(resolution));
+            return;
+        }
         MemberEffect effect = resolution.effect;
         resolution.deadlineMillis = context.getMonotonicMillis() + 3 * context.options.timeoutMillis();
         resolution.statusAtDeadline = EffectStatus.COMPENSATION_FAILED;
@@ -158,12 +184,29 @@ final class EffectResolver {
         MemberEffect effect = resolution.effect;
         if (running.remove(effect.effectId()) != null) {
             runningPayloadBytes -= effect.payload().length;
-            long position = session.stream.append(effect.resolve(epoch, status));
-            if (status == EffectStatus.CANCELLED || status == EffectStatus.UNKNOWN) {
-                repair.effects.remove(effect.effectId(), position);
-            }
+            resolution.onResolved.accept(status);
             repair.addProgress();
             scheduleResume();
+        }
+    }
+
+    private void recordStatus(MemberEffect effect, EffectStatus status) {
+        long position = session.stream.append(effect.resolve(epoch, status));
+        if (status.endsPendingEffect()) {
+            repair.effects.remove(effect.effectId(), position);
+        }
+        if (!status.isReversed()) {
+            // A later repair may pair an emit with it.
+            var pairing = new EffectPairing(
+                    effect.key(),
+                    new EffectPairing.Source(epoch, context.getDueClockMillis(), false),
+                    effect.type(),
+                    EffectPairing.Effect.createRemoved(effect.effectId(), effect.requestId(), effect.payload(), status),
+                    null,
+                    status,
+                    false,
+                    null);
+            repair.pairings.appendAttached(new StreamRecord.EffectsPaired(epoch, List.of(pairing)));
         }
     }
 }

@@ -28,6 +28,7 @@ public final class Lookups {
 
     private record Batch(StreamMessage.Lookup message, List<Item> items) {}
 
+    public final CorrectedOutputs outputs;
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
@@ -36,11 +37,13 @@ public final class Lookups {
     private RecentMembers recent = new RecentMembers(0, Long.MAX_VALUE, new long[0]);
     private long resendMillis;
     private int expiredEpoch;
+    private int replayEpoch;
 
     Lookups(RepairFollower repair) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
+        outputs = new CorrectedOutputs(context);
     }
 
     /** Returns the {@link StreamMessage.LookupResult#expiredEpoch} of the last result. */
@@ -48,9 +51,15 @@ public final class Lookups {
         return expiredEpoch;
     }
 
+    /** Returns the epoch of the last replay that a lookup has crossed, or 0. */
+    public int getReplayEpoch() {
+        return replayEpoch;
+    }
+
     public void onRecentMembers(RecentMembers members) {
         if (members.epoch() > recent.epoch()) {
             recent = members;
+            replayEpoch = members.isReplay() ? Math.max(replayEpoch, members.epoch()) : replayEpoch;
         }
     }
 
@@ -74,6 +83,7 @@ public final class Lookups {
         Batch batch = inFlight.remove(result.lookupId());
         if (batch != null) {
             expiredEpoch = result.expiredEpoch();
+            replayEpoch = Math.max(replayEpoch, result.replayEpoch());
             LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
             for (Item item : batch.items()) {
                 item.listener()
@@ -86,6 +96,7 @@ public final class Lookups {
     }
 
     public void onTick(long nowMillis) {
+        outputs.onTick(nowMillis);
         if (nowMillis >= resendMillis) {
             resendMillis = nowMillis + RESEND_MILLIS;
             inFlight.values().forEach(batch -> context.group.send(batch.message()));

@@ -40,6 +40,9 @@ public final class RepairFollower {
     }
 
     public final Lookups lookups;
+    public final PairingRecorder pairings;
+    public final PairingRequests pairingRequests;
+    public final RevisionReceiver revisions;
 
     final SessionScope session;
     final ShardContext context;
@@ -58,6 +61,9 @@ public final class RepairFollower {
     private @Nullable RepairWork work;
     private @Nullable Stamp reachedFence;
     private long fencePosition;
+
+    /** The last time at which a fence waited for a running step. */
+    private long fenceBlockedMillis = Long.MIN_VALUE;
 
     private int epoch;
     private int loadedEpoch;
@@ -89,6 +95,9 @@ public final class RepairFollower {
         this.outbox = outbox;
         this.effects = effects;
         lookups = new Lookups(this);
+        pairings = new PairingRecorder(this);
+        pairingRequests = new PairingRequests(this);
+        revisions = new RevisionReceiver(session, context);
         feedStore.closeAllFeeds(); // Those of the previous session.
         feed = new StagedFeed(this);
     }
@@ -112,15 +121,28 @@ public final class RepairFollower {
 
     /** Returns whether calls wait for the work of the activated repair. */
     boolean isWorkAwaited() {
-        return isHoldingCommands() || (work != null && work.compensations.hasAwaitedKeys());
+        return isHoldingCommands()
+                || (work != null && (work.compensations.hasAwaitedKeys() || work.pairer.hasAwaitedKeys()));
     }
 
     public boolean isUnderRepair(String key, List<Op> reads) {
         return feedRestarted || feed.isObserved(key, reads);
     }
 
-    public boolean isMemberEffect(long effectId) {
-        return work != null && work.resolver.isUnresolved(effectId);
+    public boolean isAwaitingRepair(long effectId, String key) {
+        return work != null && (work.resolver.isUnresolved(effectId) || work.pairer.holdsEffects(key));
+    }
+
+    /** Returns whether the calls of {@code key} must wait, because a reconciler may become due on it. */
+    public boolean awaitsPairing(String key) {
+        return work != null && work.pairer.holdsCalls(key);
+    }
+
+    public void onReconcilerEnded() {
+        addProgress();
+        if (work != null && workStarted) {
+            work.resolver.scheduleResume();
+        }
     }
 
     /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
@@ -149,6 +171,7 @@ public final class RepairFollower {
         finishedEpoch = state.finishedEpoch();
         loadedEpoch = finishedEpoch;
         changedFields = state.changedFields();
+        pairings.keys.onRecovered();
         advance();
     }
 
@@ -168,6 +191,7 @@ public final class RepairFollower {
         }
         directive = next;
         host.onPolicy(next.policy());
+        host.onReplayDirective(next.replay());
         advance();
     }
 
@@ -195,6 +219,7 @@ public final class RepairFollower {
     }
 
     public void onTick(long nowMillis) {
+        pairings.onTick(nowMillis, directive == null ? 0 : directive.expiredBeforeMillis());
         if (work != null && workStarted) {
             work.onTick(nowMillis);
         }
@@ -234,7 +259,7 @@ public final class RepairFollower {
 
     private void loadNextEpoch(ShardDirective current) {
         int next = loadedEpoch + 1;
-        if (next > current.epoch() || work != null || host.hasCommandSteps()) {
+        if (next > current.epoch() || work != null || host.hasCommandSteps() || !session.hasAllFields()) {
             return;
         }
         Feed announced = current.feed();
@@ -270,6 +295,8 @@ public final class RepairFollower {
             reachedFence = fence;
             fencePosition = session.stream.getLastPosition();
             session.stream.flush();
+        } else if (!fence.equals(reachedFence)) {
+            fenceBlockedMillis = context.getMonotonicMillis();
         }
     }
 
@@ -283,6 +310,11 @@ public final class RepairFollower {
     private void sendStatus() {
         statusScheduled = false;
         String problem = work == null ? "" : work.compensations.getProblem();
+        if (!session.hasAllFields()) {
+            problem = "loading its store"; // The repair then waits before its fence, and calls go on.
+        } else if (work == null && host.hasBlockingStep(fenceBlockedMillis)) {
+            problem = "in a command step"; // After an abort, the next fence would wait for the same step.
+        }
         context.group.send(new StreamMessage.ShardStatus(
                 session.stream.getWriterEpoch(),
                 ++statusSequence,
@@ -295,6 +327,8 @@ public final class RepairFollower {
                 problem.isEmpty() ? feed.getProblem() : problem,
                 problem.isEmpty() && feed.isProblemPermanent(),
                 host.reportPolicyStatus(),
-                host.getLoad(getWorkShare())));
+                host.getLoad(getWorkShare()),
+                host.createReplayStatus(),
+                context.code.getPinnedFields()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface RepairHost {
     boolean hasCommandSteps();
 
+    /** Returns whether a command step has run since {@code maxStartMillis}, and a fence would not abort it yet. */
+    boolean hasBlockingStep(long maxStartMillis);
+
     /** Checks again the calls that wait for the repair. */
     void retryParkedCalls();
 
@@ -20,6 +24,15 @@ public interface RepairHost {
     void discardQueryAttemptsBefore(int epoch);
 
     void onActivation();
+
+    /** Runs the reconciler of {@code pairing}, whose record has been appended, before any other call of its key. */
+    void addReconciliation(EffectPairing pairing);
+
+    /** Returns the number of the activated repair's reconcilers that have not ended. */
+    int getDueReconciliationCount();
+
+    /** Returns whether a split holds the calls and effects of {@code key}. */
+    boolean isKeyDraining(String key);
 
     /** Returns the longest hold of the last activated repair. */
     long getLongestHoldMillis();
@@ -33,6 +46,10 @@ public interface RepairHost {
     void onKeyDrain(StreamMessage.@Nullable KeyDrain drain);
 
     void onPolicy(Policy policy);
+
+    void onReplayDirective(StreamMessage.ReplayDirective directive);
+
+    StreamMessage.ReplayStatus createReplayStatus();
 
     /** Returns the status for a message that is about to be sent. */
     StreamMessage.PolicyStatus reportPolicyStatus();

@@ -12,6 +12,7 @@ final class RepairWork {
 
     final Compensations compensations;
     final EffectResolver resolver;
+    final EffectPairer pairer;
 
     private final RepairFollower repair;
     private final SessionScope session;
@@ -36,6 +37,7 @@ final class RepairWork {
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
+        pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pacer);
     }
 
     void start() {
@@ -44,6 +46,7 @@ final class RepairWork {
         session.schedule(0, () -> {
             repair.host.discardQueryAttemptsBefore(epoch);
             sweep.start();
+            pairer.start();
             repair.outbox.dropUndoneEntries(epoch, () -> {
                 sendsChecked = true;
                 finishIfDone();
@@ -61,14 +64,21 @@ final class RepairWork {
 
     private void runWork() {
         if (!finished) {
+            pairer.resume();
             resolver.resume();
+            feed.deliveries.addToOutbox(repair, epoch, pacer);
             sweep.resume();
             finishIfDone();
         }
     }
 
     private void finishIfDone() {
-        if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone()) {
+        if (!finished
+                && sendsChecked
+                && !feed.hasCompensations()
+                && feed.deliveries.isEmpty()
+                && resolver.isDone()
+                && pairer.isDone()) {
             finished = true;
             feed.close();
             LOG.info(

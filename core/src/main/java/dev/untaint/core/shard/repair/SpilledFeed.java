@@ -30,6 +30,12 @@ final class SpilledFeed {
         IRREVERSIBLE_EFFECTS('I'),
         /** By index: a batch of effects. */
         UNDECIDED_EFFECTS('U'),
+        /** By the child's id in the corrected history: a delivery. */
+        DELIVERY('D'),
+        /** By key, request id and call: an item of {@link StagedEmits}. */
+        EMITS('M'),
+        /** By key: an empty value, if the key's items may need a reconciler. */
+        RECONCILED_KEY('R'),
         /** By index: an effect that is too large for a batch. */
         LARGE_EFFECT('E'),
         /** By effect id: an empty value, if the effect was not known as executed. */

@@ -1,12 +1,16 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
+import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.step.ServiceCode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StagedEffects {
     private static final int BYTES_PER_ID = 24;
+
+    /** Has the effects that cannot be resolved one by one. */
+    final StagedEmits emits = new StagedEmits();
 
     private final ServiceCode code;
     private final BatchQueue irreversible = new BatchQueue(SpilledFeed.Table.IRREVERSIBLE_EFFECTS);
@@ -35,24 +42,50 @@ final class StagedEffects {
         this.code = code;
     }
 
-    /** A feed has each effect once. {@code isExecuted} may be false in doubt. */
-    void add(MemberEffect effect, LongPredicate isExecuted) {
-        boolean executed = isExecuted.test(effect.effectId());
+    /** {@code mayHavePairings} says whether the store may have pairings of the item's key. */
+    void addItem(FeedItem.EffectItem item, boolean mayHavePairings, LongFunction<Effects.State> getState) {
+        if (item instanceof MemberEffect effect && !mayHavePairings && !code.hasReconciler(effect.type())) {
+            Effects.State state = getState.apply(effect.effectId());
+            if (state == Effects.State.NOT_ATTEMPTED || code.hasEffectType(effect.type())) {
+                add(effect, state == Effects.State.EXECUTED);
+                return;
+            }
+        }
+        List<String> types = switch (item) {
+            case MemberEffect effect -> List.of(effect.type());
+            case FeedItem.CallEmits call ->
+                Stream.concat(
+                                call.originals().stream().map(Op.Emit::type),
+                                call.emits().stream().map(FeedItem.CorrectedEmit::type))
+                        .toList();
+            case FeedItem.CallEmitsWithdrawal _ -> List.of();
+        };
+        boolean mayNeedReconciler =
+                mayHavePairings && !code.getReconciledTypes().isEmpty();
+        for (String type : types) {
+            mayNeedReconciler |= code.hasReconciler(type) || !code.hasEffectType(type);
+            if (!code.hasEffectType(type)) {
+                blockOnType(type);
+            }
+        }
+        emits.add(item, mayNeedReconciler);
+    }
+
+    /** A feed has each effect once. {@code executed} may be false in doubt. */
+    void add(MemberEffect effect, boolean executed) {
         if (!executed) {
             unexecutedIds.add(effect.effectId());
-        } else if (!code.hasEffectType(effect.type())) {
-            blockOnType(effect.type());
         }
         if (!EffectBatch.accepts(effect)) {
             large.addBatch(EncodedCompensations.ITEM_CODEC.encode(effect));
-        } else if (executed && code.hasEffectType(effect.type()) && !code.hasCompensator(effect.type())) {
+        } else if (executed && !code.hasCompensator(effect.type())) {
             irreversible.addEffect(effect);
         } else {
             undecided.addEffect(effect);
         }
     }
 
-    /** Only a version of the service that has an executed effect's {@code type} knows whether it has a compensator. */
+    /** Only a version of the service that has {@code type} knows whether that has a compensator or a reconciler. */
     void blockOnType(String type) {
         problem = "the service has no effect type " + type;
     }
@@ -64,11 +97,12 @@ final class StagedEffects {
 
     /** Only before the activation. */
     long getAllocatedBytes() {
-        return batchBytes + (long) unexecutedIds.size() * BYTES_PER_ID;
+        return emits.getAllocatedBytes() + batchBytes + (long) unexecutedIds.size() * BYTES_PER_ID;
     }
 
     /** Writes the full batches and the ids. A background thread calls it, while nothing changes. */
     void writeTo(SpilledFeed target, SpilledFeed.Writer writer) {
+        emits.writeTo(target, writer);
         for (BatchQueue queue : List.of(irreversible, undecided, large)) {
             long index = queue.writtenCount;
             for (byte[] batch : queue.fullBatches) {
@@ -83,6 +117,7 @@ final class StagedEffects {
     /** Frees what {@link #writeTo} has written. */
     void onWritten(SpilledFeed target) {
         disk = target;
+        emits.onWritten(target);
         for (BatchQueue queue : List.of(irreversible, undecided, large)) {
             queue.writtenCount += queue.fullBatches.size();
             queue.fullBatches.clear();

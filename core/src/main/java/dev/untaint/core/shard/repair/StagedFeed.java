@@ -3,7 +3,6 @@ package dev.untaint.core.shard.repair;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
-import dev.untaint.core.repair.FeedItem.MemberEffect;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.StoreWriter;
@@ -30,6 +29,8 @@ final class StagedFeed {
     private static final long MAX_QUEUED_BYTES = 8 << 20;
     /** Failures stay in memory. Staging stops when they exceed the memory budget by this much. */
     private static final long FAILURE_MARGIN_BYTES = 4 << 20;
+
+    final StagedDeliveries deliveries = new StagedDeliveries();
 
     private final RepairFollower repair;
     private final SessionScope session;
@@ -136,6 +137,11 @@ final class StagedFeed {
                 && !queuedChunks.isEmpty()
                 && failures.getAllocatedBytes() - FAILURE_MARGIN_BYTES < context.options.feedMemoryBytes()) {
             DecodedChunk chunk = new DecodedChunk(queuedChunks.getFirst());
+            if (!chunk.effects.isEmpty() && !repair.pairings.keys.isLoaded()) {
+                inBackground = true;
+                repair.pairings.keys.awaitLoaded(() -> resumeStaging(() -> {}));
+                return;
+            }
             prefetch.addFields(chunk.values);
             if (compensations.getSpilled() == null
                     && failures.findFirst() == null
@@ -171,9 +177,10 @@ final class StagedFeed {
     }
 
     private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
-        for (MemberEffect effect : chunk.effects) {
-            effects.add(effect, repair.effects::isKnownAsExecuted);
+        for (FeedItem.EffectItem item : chunk.effects) {
+            effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::getState);
         }
+        chunk.deliveries.forEach(deliveries::apply);
         SpilledCompensations spilled = compensations.getSpilled();
         for (DecodedChunk.Change change : changes) {
             failures.put(change.id().key(), change.id().field(), change.state().failure());
@@ -183,7 +190,7 @@ final class StagedFeed {
         }
         if (spilled != null) {
             writeToDisk(spilled, writer -> changes.forEach(change -> applyOnDisk(spilled, writer, change)));
-        } else if (compensations.getAllocatedBytes() + effects.getAllocatedBytes()
+        } else if (compensations.getAllocatedBytes() + effects.getAllocatedBytes() + deliveries.getAllocatedBytes()
                 > context.options.feedMemoryBytes()) {
             moveToDisk();
         } else {
@@ -229,12 +236,14 @@ final class StagedFeed {
         SpilledFeed target = Objects.requireNonNull(disk);
         inBackground = true;
         target.write(
-                work.andThen(writer -> effects.writeTo(target, writer)),
+                work.andThen(writer -> effects.writeTo(target, writer))
+                        .andThen(writer -> deliveries.writeTo(target, writer)),
                 error -> session.execute(() -> resumeStaging(() -> {
                     if (error == null) {
                         diskProblem = "";
                         compensations = new StagedCompensations(spilled);
                         effects.onWritten(target);
+                        deliveries.onWritten(target);
                         finishChunk();
                     } else {
                         onWriteFailed(error, () -> writeToDisk(spilled, work));

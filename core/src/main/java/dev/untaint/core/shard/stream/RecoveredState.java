@@ -1,9 +1,9 @@
 package dev.untaint.core.shard.stream;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
-import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -15,16 +15,16 @@ import java.util.function.Function;
 /**
  * The small tables of a store. The owners of the others read them with a {@link TableScan}.
  *
- * @param sends only the resubmitted requests
+ * @param maxCallRequestId no resumable call in the store has a greater request id
  */
 public record RecoveredState(
         int epoch,
         int finishedEpoch,
         long changedFields,
-        Map<Long, StoredSend> sends,
         Map<Long, Long> watermarks,
         long timestampLimitMillis,
         long attemptWatermark,
+        long maxCallRequestId,
         Map<Long, String> codeVersions) {
 
     /** Also deletes what an earlier session has spilled. Only for a task of the {@link StoreWriter}. */
@@ -32,27 +32,29 @@ public record RecoveredState(
         deleteQueues(store);
         Map<Long, Long> repair = readTable(store, Table.REPAIR, StoreLayout.NUMBER_CODEC::decode);
         Map<Long, Long> clock = readTable(store, Table.CLOCK, StoreLayout.NUMBER_CODEC::decode);
+        long timestampLimitMillis = clock.getOrDefault(StoreLayout.CLOCK_LIMIT_MILLIS, 0L);
         return new RecoveredState(
                 repair.getOrDefault(StoreLayout.REPAIR_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
-                readResubmittedSends(store),
                 readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
-                clock.getOrDefault(StoreLayout.CLOCK_LIMIT_MILLIS, 0L),
+                timestampLimitMillis,
                 clock.getOrDefault(StoreLayout.CLOCK_ATTEMPT_WATERMARK, 0L),
+                findMaxCallRequestId(store, timestampLimitMillis),
                 readTable(store, Table.CODE_VERSION, value -> new String(value, StandardCharsets.UTF_8)));
     }
 
-    private static Map<Long, StoredSend> readResubmittedSends(Store store) {
-        Map<Long, StoredSend> sends = new LinkedHashMap<>();
-        store.scan(Table.SEND.getPrefix(), (key, value) -> {
-            StoredSend stored = StoredSend.CODEC.decode(value);
-            if (stored.getChild().isResubmitted()) {
-                sends.put(Table.parseId(key), stored);
-            }
-            return true;
-        });
-        return sends;
+    /** It reads only the calls whose ids are from {@code fromMillis} on, which are usually none. */
+    private static long findMaxCallRequestId(Store store, long fromMillis) {
+        long fromId = Ids.create(Math.max(fromMillis, Ids.START_MILLIS), 0, false, 0);
+        long[] maxId = {fromId};
+        for (Table table : List.of(Table.CALL, Table.KEYED_COMMAND)) {
+            store.scanFrom(table.getPrefix(), table.createKey(fromId), (key, _) -> {
+                maxId[0] = Math.max(maxId[0], Table.parseId(key));
+                return true;
+            });
+        }
+        return maxId[0];
     }
 
     private static <T> Map<Long, T> readTable(Store store, Table table, Function<byte[], T> decoder) {

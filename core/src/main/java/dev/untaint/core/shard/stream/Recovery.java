@@ -4,7 +4,11 @@ import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.Mutation;
+import dev.untaint.core.store.Table;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +17,21 @@ import org.jspecify.annotations.Nullable;
  * written with its position, so a crash repeats at most one page. The pages of a snapshot may differ in their
  * positions. The store is then partial, and wiped after a crash, until it has the records from the lowest to the
  * highest. The {@link ReceiptKeeper} has made sure that the store holds a prefix of the stream.
+ *
+ * <p>An owner skips the fields beyond the snapshot's first page, and leaves them to {@link OnDemandFields}.
  */
 public final class Recovery {
-    private static final long RESEND_MILLIS = 500;
-    private static final long PARTIAL_BASE_POSITION = -1;
+    /** If the records after the snapshot change fields with more heap than this, all fields are loaded first. */
+    private static final long MAX_CHANGED_ENTRY_BYTES = 32 << 20;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 96;
 
     /** The end position while the stream is a copy that still grows. */
     private static final long UNKNOWN_END_POSITION = Long.MAX_VALUE;
 
     private final SessionScope session;
     private final ShardContext context;
+    private final PendingFetch fetch;
 
     private long endPosition;
     private long position;
@@ -38,17 +47,22 @@ public final class Recovery {
     /** While following: the store has reached the end position. */
     private boolean idle;
 
-    private long resendMillis;
-    private StreamMessage.@Nullable Fetch fetch;
+    private boolean maySkipFields = true;
+    private byte @Nullable [] firstSkippedEntry;
+    private Set<ByteBuffer> changedEntries = new HashSet<>();
+    private long changedEntryBytes;
+    private @Nullable OnDemandFields onDemand;
 
     public Recovery(SessionScope session, ShardContext context) {
         this.session = session;
         this.context = context;
+        fetch = new PendingFetch(context);
     }
 
     /** Follows the copy that will become the stream, so that little is left to fetch at {@link #start}. */
     public void prefetch(long pendingCopyId) {
         copyId = pendingCopyId;
+        maySkipFields = false;
         if (endPosition != UNKNOWN_END_POSITION) {
             start(UNKNOWN_END_POSITION);
         }
@@ -58,14 +72,15 @@ public final class Recovery {
         boolean prefetching = endPosition == UNKNOWN_END_POSITION;
         endPosition = streamEndPosition;
         if (prefetching) {
-            if (fetch != null && fetch.baseCursor() == null) {
-                fetch = null;
+            StreamMessage.Fetch request = fetch.findRequest();
+            if (request != null && request.baseCursor() == null) {
+                fetch.cancelRequest();
                 continueAfter(position);
             }
             return;
         }
         session.storeWriter.submit(context.store::getAppliedPosition, session.guard(applied -> {
-            if (applied == PARTIAL_BASE_POSITION) {
+            if (applied == StoreWriter.PARTIAL_POSITION) {
                 restartFromEmptyStore();
             } else {
                 continueAfter(applied);
@@ -77,6 +92,7 @@ public final class Recovery {
     void follow(long streamEndPosition) {
         if (!following) {
             following = true;
+            maySkipFields = false;
             start(streamEndPosition);
             return;
         }
@@ -96,15 +112,37 @@ public final class Recovery {
         return pageCount;
     }
 
+    /** Returns false while fields are loaded on demand. Only those of a {@link #loadKey loaded key} are valid then. */
+    public boolean hasAllFields() {
+        return onDemand == null || onDemand.isComplete();
+    }
+
+    /** See {@link OnDemandFields#loadKey}. */
+    public boolean loadKey(String key) {
+        return onDemand == null || onDemand.loadKey(key);
+    }
+
+    /** Returns whether the store cannot be completed in this session. */
+    public boolean hasFailed() {
+        return onDemand != null && onDemand.hasFailed();
+    }
+
     public void onTick(long nowMillis) {
-        if (fetch != null && nowMillis >= resendMillis) {
-            resendMillis = nowMillis + RESEND_MILLIS;
-            context.group.send(fetch);
+        fetch.onTick(nowMillis);
+        if (onDemand != null && onDemand.isComplete()) {
+            onDemand = null;
+        } else if (onDemand != null) {
+            onDemand.onTick(nowMillis);
         }
     }
 
     public void onFetched(StreamMessage.Fetched fetched) {
-        StreamMessage.Fetch request = fetch;
+        if (onDemand != null) {
+            pageCount++;
+            onDemand.onFetched(fetched);
+            return;
+        }
+        StreamMessage.Fetch request = fetch.findRequest();
         if (request == null || request.fetchId() != fetched.fetchId()) {
             return;
         }
@@ -113,7 +151,7 @@ public final class Recovery {
             baseTransferId = fetched.base().transferId();
         } else if (position < fetched.base().position()
                 && baseTransferId != fetched.base().transferId()) {
-            fetch = null;
+            fetch.cancelRequest();
             restartFromEmptyStore(); // The pages of a base state do not delete what the store has beyond them.
             return;
         }
@@ -121,23 +159,42 @@ public final class Recovery {
             return;
         }
         // A base page may restart the recovery, which sends the next fetch at once.
-        fetch = null;
+        fetch.cancelRequest();
         pageCount++;
         switch (fetched.page()) {
             case StreamPage.Records page -> {
                 long storePosition = toStorePosition(page.lastPosition());
-                session.storeWriter.submit(() -> writeRecords(page, storePosition), session.guard(this::continueAfter));
+                boolean listsFields = firstSkippedEntry != null;
+                session.storeWriter.submit(
+                        () -> writeRecords(page, storePosition, listsFields),
+                        session.guard(entries -> onRecordsWritten(page, entries)));
             }
             case StreamPage.Base page -> addBasePage(page, request.baseCursor() == null);
         }
     }
 
     private long toStorePosition(long appliedPosition) {
-        return appliedPosition < maxSnapshotPosition ? PARTIAL_BASE_POSITION : appliedPosition;
+        return appliedPosition < maxSnapshotPosition || firstSkippedEntry != null
+                ? StoreWriter.PARTIAL_POSITION
+                : appliedPosition;
     }
 
-    private long writeRecords(StreamPage.Records page, long storePosition) {
-        StoreWriter.writeRecords(
+    private void onRecordsWritten(StreamPage.Records page, List<byte[]> fieldEntries) {
+        for (byte[] entryKey : fieldEntries) {
+            changedEntryBytes +=
+                    changedEntries.add(ByteBuffer.wrap(entryKey)) ? ENTRY_OVERHEAD_BYTES + entryKey.length : 0;
+        }
+        if (maySkipFields && changedEntryBytes > MAX_CHANGED_ENTRY_BYTES) {
+            maySkipFields = false;
+            restartFromEmptyStore();
+        } else {
+            continueAfter(page.lastPosition());
+        }
+    }
+
+    /** With {@code listsFields}, returns the entry keys of the fields that the records change. */
+    private List<byte[]> writeRecords(StreamPage.Records page, long storePosition, boolean listsFields) {
+        List<Mutation> mutations = StoreWriter.writeRecords(
                 context.store,
                 sink -> {
                     for (int index = 0; index < page.positions().length; index++) {
@@ -147,7 +204,12 @@ public final class Recovery {
                     }
                 },
                 storePosition);
-        return page.lastPosition();
+        return listsFields
+                ? mutations.stream()
+                        .map(Mutation::key)
+                        .filter(OnDemandFields::isField)
+                        .toList()
+                : List.of();
     }
 
     private void addBasePage(StreamPage.Base page, boolean first) {
@@ -156,14 +218,18 @@ public final class Recovery {
             return;
         }
         if (first) {
-            session.storeWriter.wipe();
+            wipeStore();
             position = 0;
         }
         minSnapshotPosition = Math.min(page.basePosition(), first ? Long.MAX_VALUE : minSnapshotPosition);
         maxSnapshotPosition = Math.max(page.basePosition(), first ? 0 : maxSnapshotPosition);
-        long storePosition = page.nextCursor() == null ? toStorePosition(minSnapshotPosition) : PARTIAL_BASE_POSITION;
+        long storePosition =
+                page.nextCursor() == null ? toStorePosition(minSnapshotPosition) : StoreWriter.PARTIAL_POSITION;
         session.storeWriter.submit(() -> writeBasePage(page, storePosition), session.guard(_ -> {
-            if (page.nextCursor() != null) {
+            if (maySkipFields && OnDemandFields.isField(page.nextCursor())) {
+                firstSkippedEntry = page.nextCursor();
+                requestPage(new byte[] {(byte) (Table.FIELD.getPrefix()[0] + 1)});
+            } else if (page.nextCursor() != null) {
                 requestPage(page.nextCursor());
             } else {
                 continueAfter(minSnapshotPosition);
@@ -180,8 +246,15 @@ public final class Recovery {
         return storePosition;
     }
 
-    private void restartFromEmptyStore() {
+    private void wipeStore() {
         session.storeWriter.wipe();
+        firstSkippedEntry = null;
+        changedEntries = new HashSet<>();
+        changedEntryBytes = 0;
+    }
+
+    private void restartFromEmptyStore() {
+        wipeStore();
         maxSnapshotPosition = 0;
         continueAfter(0);
     }
@@ -193,18 +266,23 @@ public final class Recovery {
         } else if (following) {
             idle = true;
         } else {
+            if (firstSkippedEntry != null) {
+                onDemand = new OnDemandFields(
+                        session, minSnapshotPosition, baseTransferId, changedEntries, firstSkippedEntry);
+                changedEntries = new HashSet<>();
+            }
             session.storeWriter.submit(this::readState, session.guard(session::onRecovered));
         }
     }
 
     private RecoveredState readState() {
-        context.store.deleteDiscardedData();
+        if (context.store.getAppliedPosition() != StoreWriter.PARTIAL_POSITION) {
+            context.store.deleteDiscardedData();
+        }
         return RecoveredState.read(context.store);
     }
 
     private void requestPage(byte @Nullable [] baseCursor) {
-        fetch = new StreamMessage.Fetch(context.createMessageId(), position, baseCursor, copyId);
-        resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
-        context.group.send(fetch);
+        fetch.sendRequest(new StreamMessage.Fetch(context.createMessageId(), position, baseCursor, copyId));
     }
 }

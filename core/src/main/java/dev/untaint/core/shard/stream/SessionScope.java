@@ -36,6 +36,14 @@ public abstract class SessionScope {
 
     public abstract boolean isRecovered();
 
+    /** See {@link Recovery#hasAllFields}. */
+    public abstract boolean hasAllFields();
+
+    /** See {@link Recovery#loadKey}. */
+    public abstract boolean loadKey(String key);
+
+    protected abstract void onKeysLoaded();
+
     public abstract boolean isServing(long nowMillis);
 
     /** For a shard that is not serving: returns whether calls should fail instead of waiting. */

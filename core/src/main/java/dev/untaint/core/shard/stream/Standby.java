@@ -41,6 +41,7 @@ public final class Standby {
 
     private long takeoverStartMillis;
     private long takeoverEndMillis = NEVER;
+    private int cutOffCallerCount;
     private boolean awaitingResponse = true;
 
     public Standby(ShardContext context, ReceiptKeeper receipts, Recovery recovery) {
@@ -72,6 +73,14 @@ public final class Standby {
                 && completeMillis > Math.max(takeoverStartMillis + TAKEOVER_POLL_MILLIS, now - MAX_HANDOVER_LAG_MILLIS);
     }
 
+    /** See {@link StreamMessage.Follow#cutOffCallerCount}. */
+    public void setCutOffCallerCount(int callerCount) {
+        cutOffCallerCount = callerCount;
+        if (callerCount > 0) {
+            prepareTakeover();
+        }
+    }
+
     /** With {@code preferred}, the assignment wants this process to own the stream. */
     public void onTick(long nowMillis, boolean preferred) {
         recovery.onTick(nowMillis);
@@ -89,7 +98,8 @@ public final class Standby {
                 context.topology.getInitialDigest(),
                 receipt,
                 isCurrent(),
-                preferred || takingOver);
+                preferred || takingOver,
+                cutOffCallerCount);
         if (awaitingResponse) {
             context.group.sendToAll(follow);
         } else {

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * A corrupt store drops all tasks. A crash loses only what the stream still has.
  */
 public final class StoreWriter {
+    /** The position of a store that lacks a part of a snapshot. Records do not change it. */
+    static final long PARTIAL_POSITION = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(StoreWriter.class);
     private static final long FLUSH_MILLIS = 250;
     private static final long FLUSH_BYTES = 1 << 20;
@@ -60,8 +63,9 @@ public final class StoreWriter {
                 || error instanceof MalformedDataException;
     }
 
-    /** Writes {@code records}, keeping only the last mutation of each entry. Only for a task. */
-    static void writeRecords(Store store, Consumer<BiConsumer<Long, StreamRecord>> records, long lastPosition) {
+    /** Writes and returns the last mutation of each entry that {@code records} change. Only for a task. */
+    static List<Mutation> writeRecords(
+            Store store, Consumer<BiConsumer<Long, StreamRecord>> records, long lastPosition) {
         // Within a table, the mutations of a sweep are in order already, which makes sorting them linear.
         Int2ObjectArrayMap<List<Mutation>> tables = new Int2ObjectArrayMap<>();
         Consumer<Mutation> sink =
@@ -73,6 +77,7 @@ public final class StoreWriter {
             mutations.forEach(mutation -> addLatest(latest, mutation));
         }
         store.write(latest, lastPosition);
+        return latest;
     }
 
     /** Adds {@code mutation}, in place of the last one if that has the same key. */
@@ -204,7 +209,7 @@ public final class StoreWriter {
                         }
                     }
                 },
-                lastPosition);
+                context.store.getAppliedPosition() == PARTIAL_POSITION ? PARTIAL_POSITION : lastPosition);
         return lastPosition;
     }
 

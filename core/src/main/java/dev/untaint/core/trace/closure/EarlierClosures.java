@@ -42,7 +42,8 @@ public final class EarlierClosures {
                 index >= 0 && offset < closures.get(index).endOffset();
                 index--) {
             if (lookups.get(index).contains(requestId)) {
-                return closures.get(index).epoch();
+                Closure closure = closures.get(index);
+                return closure.engineRun() == null || closure.contains(requestId) ? closure.epoch() : 0;
             }
         }
         return 0;
@@ -72,12 +73,19 @@ public final class EarlierClosures {
         }
     }
 
+    /** Takes over the fold starts that {@code other} has found in the same closures. */
+    public void addFoldStarts(EarlierClosures other) {
+        basesByStart.putAll(other.basesByStart);
+    }
+
     /** Returns the state in which a fold starts at {@code offset}. {@code field} is UTF-8. */
     public FoldState createInitialState(long offset, byte[] field) {
         FieldBase base = basesByStart.isEmpty()
                 ? null
                 : basesByStart.get(new FoldStart(offset, new String(field, StandardCharsets.UTF_8)));
-        return base == null ? new FoldState() : FoldState.createUntainted(base.recorded(), base.clean());
+        return base == null
+                ? new FoldState()
+                : FoldState.createUntainted(base.recorded(), base.clean(), base.skippedEpoch());
     }
 
     public long getAllocatedBytes() {
@@ -124,7 +132,7 @@ public final class EarlierClosures {
             if (remainingSearches < 0 && set == null) {
                 set = RequestSet.of(closure.batches(), allocator);
             }
-            return closure.contains(requestId);
+            return closure.findCause(requestId) != Closure.NO_CAUSE;
         }
     }
 }

@@ -3,6 +3,9 @@ package dev.untaint.core.trace.closure;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.SpillException;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.EngineRun;
+import dev.untaint.core.repair.EngineSetup;
 import java.time.Instant;
 import java.util.Arrays;
 
@@ -31,8 +34,28 @@ public final class Refusals {
                 + ", which is past retention" + describeCoverage(job);
     }
 
+    /**
+     * The tracer knows only the recorded history. So it refuses a member that may have a step before the commit of a
+     * repair that the replay engine computed, or among the copied records of that time.
+     */
+    public static String checkEngineRepairs(TraceJob job, RetentionCheck retention, long firstWriteOffset) {
+        for (Closure closure : job.earlierClosures()) {
+            EngineRun run = closure.engineRun();
+            if (run != null
+                    && (Ids.getTimeMillis(retention.getOldestId()) <= run.idLimitMillis()
+                            || firstWriteOffset < closure.endOffset())) {
+                return EngineSetup.NEEDED_TEXT;
+            }
+        }
+        return "";
+    }
+
     public static String checkClosure(TraceJob job, Members members) {
-        if (members.getCount() > job.maxMembers()) {
+        return checkClosureSize(job, members.getCount());
+    }
+
+    public static String checkClosureSize(TraceJob job, long memberCount) {
+        if (memberCount > job.maxMembers()) {
             return "the closure exceeds the maximum closure size of " + job.maxMembers() + " requests";
         }
         return "";
@@ -59,7 +82,7 @@ public final class Refusals {
                         + " MiB of it, so try again when they have ended, or give the log nodes more heap";
     }
 
-    private static String describeCoverage(TraceJob job) {
+    public static String describeCoverage(TraceJob job) {
         return ": the oldest time that the history covers is " + Instant.ofEpochMilli(job.coveredFromMillis());
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.core.trace.closure;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Selector;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +26,29 @@ public record TraceJob(
         long retainedFromMillis,
         long maxMembers,
         boolean frozen,
-        @Nullable ContainmentScope scope) {
+        @Nullable ContainmentScope scope,
+        List<Pin> pins) {
+    /** Creates a job without pins. */
+    public TraceJob(
+            Selector selector,
+            int epoch,
+            List<Closure> earlierClosures,
+            long coveredFromMillis,
+            long retainedFromMillis,
+            long maxMembers,
+            boolean frozen,
+            @Nullable ContainmentScope scope) {
+        this(
+                selector,
+                epoch,
+                earlierClosures,
+                coveredFromMillis,
+                retainedFromMillis,
+                maxMembers,
+                frozen,
+                scope,
+                List.of());
+    }
 
     /** Creates a job for groups that all have the same {@code coveredFromMillis}. */
     public TraceJob(
@@ -36,6 +59,19 @@ public record TraceJob(
             long maxMembers,
             boolean frozen) {
         this(selector, epoch, earlierClosures, coveredFromMillis, coveredFromMillis, maxMembers, frozen, null);
+    }
+
+    public TraceJob withPins(List<Pin> others) {
+        return new TraceJob(
+                selector,
+                epoch,
+                earlierClosures,
+                coveredFromMillis,
+                retainedFromMillis,
+                maxMembers,
+                frozen,
+                scope,
+                others);
     }
 
     public boolean marks(RequestInfo request) {

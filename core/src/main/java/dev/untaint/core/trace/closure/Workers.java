@@ -12,6 +12,7 @@ public final class Workers {
     private static final long MIN_PARALLEL_WORK = 256;
 
     private final @Nullable Background background;
+    private final AtomicLong finishedTaskCount = new AtomicLong();
     private LongSupplier clockMillis = () -> 0;
     private PhaseTimes times = new PhaseTimes();
     private @Nullable TracePhase phase;
@@ -34,6 +35,11 @@ public final class Workers {
                 task.accept(index);
             }
         }
+    }
+
+    /** Returns the number of parallel tasks that have finished. Any thread may call. */
+    public long getFinishedTaskCount() {
+        return finishedTaskCount.get();
     }
 
     /** Any thread may call {@code monotonicMillis}. No result depends on it. */
@@ -64,6 +70,7 @@ public final class Workers {
         threads.runParallel(taskCount, index -> {
             long taskStartMillis = clockMillis.getAsLong();
             task.accept(index);
+            finishedTaskCount.incrementAndGet();
             taskMillis.addAndGet(clockMillis.getAsLong() - taskStartMillis);
         });
         if (phase != null) {

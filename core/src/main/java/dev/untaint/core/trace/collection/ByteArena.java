@@ -73,6 +73,11 @@ public final class ByteArena {
         return heapBytes;
     }
 
+    /** Returns the address of a byte string without its last {@code byteCount} bytes. */
+    public static long omitSuffix(long address, int byteCount) {
+        return address - byteCount;
+    }
+
     static int getLength(long address) {
         return (int) address & ((1 << LENGTH_BITS) - 1);
     }

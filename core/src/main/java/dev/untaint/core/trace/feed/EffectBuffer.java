@@ -26,6 +26,10 @@ public final class EffectBuffer {
     private final ByteWriter writer = new ByteWriter();
     private long byteCount;
 
+    public long getByteCount() {
+        return byteCount;
+    }
+
     public boolean isFull() {
         return byteCount >= FULL_BYTES;
     }
@@ -34,15 +38,21 @@ public final class EffectBuffer {
     public void addStep(int shardId, RecordView step) {
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.EMIT) {
-                addEffect(shardId, step.getRequestId(), (Op.Emit) op.decode());
+                addEffect(shardId, step, (Op.Emit) op.decode());
             }
         }
     }
 
-    private void addEffect(int shardId, long requestId, Op.Emit emit) {
+    private void addEffect(int shardId, RecordView step, Op.Emit emit) {
         writer.clear();
         ChunkWriter.ITEM_CODEC.write(
-                writer, new FeedItem.MemberEffect(emit.effectId(), requestId, emit.type(), emit.payload()));
+                writer,
+                new FeedItem.MemberEffect(
+                        emit.effectId(),
+                        step.getRequestId(),
+                        emit.type(),
+                        emit.payload(),
+                        step.getKey().toString()));
         shardIds.add(shardId);
         effectIds.add(emit.effectId());
         items.add(writer.toByteArray());

@@ -79,6 +79,16 @@ public final class Feeds {
         });
     }
 
+    /** Visits each shard's effects, whether or not they have been sent. */
+    public void visitEffects(EffectBuffer.Visitor visitor) {
+        effectsByShard.forEach((shardId, effects) -> {
+            for (long index = 0; index < 2L * effects.count; index += 2) {
+                visitor.visit(
+                        shardId, effects.entries.get(index), effectItems.getBytes(effects.entries.get(index + 1)));
+            }
+        });
+    }
+
     public long getEffectCount() {
         return effectCount;
     }

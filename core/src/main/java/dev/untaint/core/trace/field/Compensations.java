@@ -1,6 +1,7 @@
 package dev.untaint.core.trace.field;
 
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compensations of one partition, and which of them each shard's feed lacks. A field that changes again before it
@@ -44,6 +46,21 @@ public final class Compensations {
     private static final long APPLIED = 1L << 20;
     /** Only the shard can tell whether it can apply the compensation. */
     private static final long UNEVALUATED = 1L << 21;
+
+    /** No operation on the field has observed a difference, although a get_all may have. */
+    private static final long UNOBSERVED = 1L << 22;
+
+    /** The top byte of FEED_STATE is the length of the real value that follows the encoding, or 0. */
+    private static final int REAL_LENGTH_SHIFT = 56;
+
+    private static final int MAX_REAL_VALUE_BYTES = 64;
+
+    /**
+     * What a report needs of a field in which no operation has observed a difference.
+     *
+     * @param compensation null if the field is clean, and {@code realValue} then has no meaning
+     */
+    public record Result(int shardId, Value realValue, FeedItem.@Nullable Compensation compensation) {}
 
     /** This partition's part of one shard's feed. */
     private final class ShardQueue {
@@ -72,7 +89,7 @@ public final class Compensations {
     /** The values of {@link #queues}, which each call of the tracer visits. */
     private final List<ShardQueue> queueList = new ArrayList<>();
 
-    /** Each compensation's encoding after its key and field. */
+    /** Each compensation's encoding after its key and field, and for reports the real value if that is small. */
     private final ByteArena encodings;
 
     private final ByteWriter writer = new ByteWriter();
@@ -98,9 +115,29 @@ public final class Compensations {
         return dirtyCount;
     }
 
+    /** Returns null if a report must fold the field again. Only while no field is queued. */
+    public @Nullable Result findResult(int row, FieldName name) {
+        if (!hasFlag(row, UNOBSERVED) || (isDirty(row) && (hasFlag(row, IN_TIMELINE) || getRealLength(row) == 0))) {
+            return null;
+        }
+        if (!isDirty(row)) {
+            return new Result(getShardId(row), Value.ABSENT, null);
+        }
+        ByteReader reader = new ByteReader(encodings.getBytes(table.get(row, Column.COMPENSATION_ADDRESS)));
+        var compensation = new FeedItem.Compensation(
+                name.getKey(),
+                name.getField(),
+                reader.readSigned(),
+                VALUE_CODEC.read(reader),
+                OPERATIONS_CODEC.read(reader),
+                reader.readSignedInt());
+        return new Result(getShardId(row), VALUE_CODEC.read(reader), compensation);
+    }
+
     /** Takes the result of a complete fold. */
     void update(int row, Timeline timeline, boolean isRetained) {
         FoldState state = timeline.getResumeState();
+        setFlag(row, UNOBSERVED, state.isDirty() && timeline.getRecordCount() == 1);
         if (!state.isDirty()) {
             timeline.sentEndOffset = 0;
             markClean(row);
@@ -119,7 +156,7 @@ public final class Compensations {
             if (state.isSymbolic()) {
                 timeline.collectOperations(state.getSymbolicOffset(), Long.MAX_VALUE, operations);
             }
-            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, realBytes);
+            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, state.getReal());
         }
         if (changed) {
             enqueue(row);
@@ -129,12 +166,14 @@ public final class Compensations {
     /** Takes the result of a counter that has no gap. */
     void update(int row, Counter counter) {
         FoldState state = counter.fold();
+        setFlag(row, UNOBSERVED, true);
         if (!state.isDirty()) {
             markClean(row);
             return;
         }
         boolean changed = markDirty(row, counter.summary.lastShardId);
-        if (storeEncoding(row, counter.summary.lastWritePosition, state.getClean(), List.of(), 0) || changed) {
+        Value real = new Value.Int(counter.summary.lastValue);
+        if (storeEncoding(row, counter.summary.lastWritePosition, state.getClean(), List.of(), real) || changed) {
             enqueue(row);
         }
     }
@@ -233,7 +272,8 @@ public final class Compensations {
             ByteWriter item = chunk.startItem();
             item.writeByte(COMPENSATION_TAG);
             table.writeNames(row, item);
-            encodings.copyTo(table.get(row, Column.COMPENSATION_ADDRESS), item);
+            encodings.copyTo(
+                    ByteArena.omitSuffix(table.get(row, Column.COMPENSATION_ADDRESS), getRealLength(row)), item);
             setFlag(row, SENT, true);
         } else if (!foldQueue.contains(row)) {
             // A field that waits for a fold is queued again when that completes.
@@ -290,12 +330,19 @@ public final class Compensations {
 
     /** Returns whether the encoding has changed. */
     private boolean storeEncoding(
-            int row, long version, Value clean, List<FeedItem.OperationCall> operations, int realBytes) {
+            int row, long version, Value clean, List<FeedItem.OperationCall> operations, Value real) {
+        int realBytes = FeedItem.Compensation.getContentBytes(real);
         writer.clear();
         writer.writeSigned(version);
         VALUE_CODEC.write(writer, clean);
         OPERATIONS_CODEC.write(writer, operations);
         writer.writeSigned(realBytes);
+        int itemBytes = writer.size();
+        if (realBytes <= MAX_REAL_VALUE_BYTES) {
+            VALUE_CODEC.write(writer, real);
+        }
+        setFlag(row, -1L << REAL_LENGTH_SHIFT, false);
+        setFlag(row, (long) (writer.size() - itemBytes) << REAL_LENGTH_SHIFT, true);
         long address = table.get(row, Column.COMPENSATION_ADDRESS);
         if (address != ByteArena.NONE && encodings.contentEquals(address, writer.getArray(), writer.size())) {
             return false;
@@ -311,7 +358,7 @@ public final class Compensations {
         if (hasFlag(row, SENT)) {
             getQueue(row).movedRows.enqueue(row);
         }
-        table.set(row, Column.FEED_STATE, (table.get(row, Column.FEED_STATE) & APPLIED) | shardId);
+        table.set(row, Column.FEED_STATE, (table.get(row, Column.FEED_STATE) & (APPLIED | UNOBSERVED)) | shardId);
     }
 
     private void setUnevaluated(int row, boolean unevaluated) {
@@ -349,6 +396,10 @@ public final class Compensations {
 
     private int getShardId(int row) {
         return (int) (table.get(row, Column.FEED_STATE) & SHARD_MASK);
+    }
+
+    private int getRealLength(int row) {
+        return (int) (table.get(row, Column.FEED_STATE) >>> REAL_LENGTH_SHIFT);
     }
 
     private boolean hasFlag(int row, long flag) {

@@ -97,10 +97,16 @@ final class FieldBases {
         if (foldedOffset < toOffset) {
             return;
         }
-        if (!state.getClean().equals(state.getReal())) {
+        if (state.getSkippedEpoch() != FoldState.SURVIVES || !state.getClean().equals(state.getReal())) {
             basesByRow.put(
                     row,
-                    new FieldBase(name.serviceHash, name.getKey(), name.getField(), state.getReal(), state.getClean()));
+                    new FieldBase(
+                            name.serviceHash,
+                            name.getKey(),
+                            name.getField(),
+                            state.getReal(),
+                            state.getClean(),
+                            state.getSkippedEpoch()));
             byteCount += getBytes(basesByRow.get(row));
         }
         incomplete = state.isSymbolic() || byteCount > MAX_BYTES;

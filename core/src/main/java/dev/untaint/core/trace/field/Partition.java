@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.field;
 
+import dev.untaint.core.history.TimelineCache;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.collection.NameTable;
@@ -39,6 +40,9 @@ public final class Partition implements MemberWrites.Visitor {
     public final Compensations compensations;
     final Counters counters;
     final FieldBases bases;
+
+    /** The fields whose timelines {@link Partitions} looks up after {@link #addWrites}. */
+    final TimelinePrefetch prefetch = new TimelinePrefetch();
     /** Retained timelines that the last phase suspended before a large gap. */
     final List<Timeline> unloadedTimelines = new ArrayList<>();
 
@@ -52,16 +56,16 @@ public final class Partition implements MemberWrites.Visitor {
     /** The rows whose start offset the current call of {@link #addWrites} has set or lowered. */
     private final IntArrayList extendedRows = new IntArrayList();
 
-    private final TimelinePrefetch prefetch = new TimelinePrefetch();
     private long timelineBytes;
-    /** The first row that the current call of {@link #addWrites} has added. */
+    /** The first row that the last call of {@link #addWrites} has added. */
     private int firstNewRow;
 
-    Partition(TraceContext context) {
+    Partition(TraceContext context, TimelineCache cache) {
         this.context = context;
         table = new FieldTable(context.allocator);
         queue = new FieldQueue(context.allocator);
         fold = new Fold(context);
+        fold.loader.reader.useTimelineCache(cache);
         compensations = new Compensations(table, queue, timelines, context.allocator);
         bases = new FieldBases(context, table, fold.loader);
         foldStarts = new FoldStarts(context.earlierClosures, fold.loader);
@@ -75,20 +79,27 @@ public final class Partition implements MemberWrites.Visitor {
                 : Math.min(queue.getFirstOffset(), uncheckedScans.get(uncheckedScans.firstIntKey()));
     }
 
+    int getQueuedCount() {
+        return queue.getEntryCount();
+    }
+
     /**
-     * Registers the writes of members' steps. New fields are folded at once, while their records are in the processor's
-     * cache. Other fields are queued, so that several writes cause one fold.
+     * Registers the writes of members' steps. Known fields are queued, so that several writes cause one fold. {@link
+     * #foldNewFields} must follow.
      */
-    public void addWrites(List<MemberWrites> buffers, long maxWork) {
-        fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
+    void addWrites(List<MemberWrites> buffers) {
         firstNewRow = table.getFieldCount();
-        long stepCount = 0;
         for (MemberWrites writes : buffers) {
-            stepCount += writes.getStepCount();
             writes.prefetchRows(table);
             writes.drain(this);
         }
-        prefetchTimelines();
+        collectExtendedFields();
+        fold.loader.reader.clearCache();
+    }
+
+    /** Folds the new fields without accepting a member. Most are never observed, and so never enter the queue. */
+    void foldNewFields(long maxWork) {
+        fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (fold.hasBudget()) {
                 foldField(row);
@@ -97,7 +108,6 @@ public final class Partition implements MemberWrites.Visitor {
             }
         }
         fold.loader.reader.clearCache();
-        fold.addWork(stepCount);
     }
 
     @Override
@@ -180,6 +190,11 @@ public final class Partition implements MemberWrites.Visitor {
         timelineBytes += timeline.getAllocatedBytes();
     }
 
+    /** Returns whether a get_all has observed a difference in a field of the key. */
+    public boolean isScanned(int keyRow) {
+        return fold.keyScans.isScanned(keyRow);
+    }
+
     public void evictEvents() {
         fold.loader.clearLargeRecords();
         timelineBytes = 0;
@@ -208,8 +223,7 @@ public final class Partition implements MemberWrites.Visitor {
                 + timelineBytes;
     }
 
-    /** Reads at once what the folds of the {@link #extendedRows} will read first. */
-    private void prefetchTimelines() {
+    private void collectExtendedFields() {
         for (int index = 0; index < extendedRows.size(); index++) {
             int row = extendedRows.getInt(index);
             prefetch.addField(
@@ -219,7 +233,6 @@ public final class Partition implements MemberWrites.Visitor {
                     counters.contains(row));
         }
         extendedRows.clear();
-        prefetch.flush(fold.loader.reader);
     }
 
     /** Returns whether the fold is complete. Otherwise the field is queued again. */

@@ -26,10 +26,15 @@ public final class BlockSummary {
 
     private long maxRestoredEntry = Long.MIN_VALUE;
     private boolean hasMemberPut;
+
+    /** An earlier closure's write may change nothing in an untainted state, and is then no skip. */
+    private boolean requiresTaint;
+
     private long cause;
     private int skippedEpoch;
 
     BlockSummary(EventBlock block) {
+        requiresFold = block.isEvicted();
         for (int index = 0; index < block.size() && !requiresFold; index++) {
             if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
                 addSurvivingEvent(block.getKind(index), block.getOperand(index));
@@ -41,7 +46,9 @@ public final class BlockSummary {
 
     /** Returns the state after the block, or null if only a fold of its events can tell. */
     public @Nullable FoldState apply(FoldState entry, FoldState previousExit) {
-        if (requiresFold || (entry.isSymbolic() ? requiresInteger : requiresSymbolic)) {
+        if (requiresFold
+                || (requiresTaint && !entry.isTainted())
+                || (entry.isSymbolic() ? requiresInteger : requiresSymbolic)) {
             return null;
         }
         Value clean = entry.getClean();
@@ -89,6 +96,8 @@ public final class BlockSummary {
             requiresInteger = true;
             return;
         }
+        requiresTaint |= !isMember
+                && (kind == EventBlock.Kind.PUT || (kind == EventBlock.Kind.ADD && block.getOperand(index) == 0));
         skippedEpoch = Math.max(skippedEpoch, block.getRemovalEpoch(index));
         if (isMember) {
             if (kind == EventBlock.Kind.PUT) {

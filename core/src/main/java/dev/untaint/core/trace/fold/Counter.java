@@ -147,7 +147,7 @@ public final class Counter {
     /** Folds one add for the survivors, and one for the members. There must be no gap. The cause is meaningless. */
     public FoldState fold() {
         long removedSum = removedIncrease - removedDecrease;
-        FoldState state = FoldState.createUntainted(Value.ABSENT, Value.ABSENT);
+        FoldState state = FoldState.createUntainted(Value.ABSENT, Value.ABSENT, FoldState.SURVIVES);
         if (!summary.wasAbsent || summary.addCount > removedCount) {
             state.add(summary.lastValue - removedSum);
         }

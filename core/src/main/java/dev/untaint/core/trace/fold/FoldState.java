@@ -30,10 +30,11 @@ public final class FoldState {
     private int skippedEpoch;
 
     /** Returns the state of a field that only earlier closures have changed from {@code clean} to {@code real}. */
-    public static FoldState createUntainted(Value real, Value clean) {
+    public static FoldState createUntainted(Value real, Value clean, int skippedEpoch) {
         FoldState state = new FoldState();
         state.initialize(clean);
         state.real = real;
+        state.skippedEpoch = skippedEpoch;
         return state;
     }
 
@@ -63,6 +64,10 @@ public final class FoldState {
 
     public long getCause() {
         return cause;
+    }
+
+    public int getSkippedEpoch() {
+        return skippedEpoch;
     }
 
     public boolean isSymbolic() {
@@ -135,9 +140,12 @@ public final class FoldState {
         current = after;
     }
 
-    /** A member's put of the clean value ends the taint, as when an attack writes a whole configuration back. */
+    /**
+     * A member's put of the clean value ends the taint, as when an attack writes a whole configuration back. Like
+     * an add of 0, it is no skip in later repairs either: the steps that survive it need a concrete value.
+     */
     void skipPut(long requestId, int removalEpoch, Value after) {
-        if (removalEpoch == CURRENT_EPOCH && !isSymbolic() && clean.equals(after)) {
+        if (skippedEpoch <= removalEpoch && !isSymbolic() && clean.equals(after)) {
             put(after);
         } else {
             skipWrite(requestId, removalEpoch, after);
@@ -145,7 +153,7 @@ public final class FoldState {
     }
 
     void skipAdd(long requestId, int removalEpoch, long delta) {
-        if (delta == 0 && removalEpoch == CURRENT_EPOCH && !isSymbolic() && clean instanceof Value.Int) {
+        if (delta == 0 && skippedEpoch <= removalEpoch && !isSymbolic() && clean instanceof Value.Int) {
             add(delta);
         } else {
             real = addIfApplicable(real, delta);

@@ -12,6 +12,7 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.trace.closure.Candidates;
 import dev.untaint.core.trace.closure.TraceContext;
+import dev.untaint.core.trace.closure.Workers;
 import dev.untaint.core.trace.fold.FoldState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -49,6 +50,11 @@ public final class MarkedSearch {
 
     private final Candidates marked = new Candidates();
     private final LongArrayList offsets = new LongArrayList();
+
+    /** The marked steps that write a pinned field. Several terms can lead to one step. */
+    private final LongOpenHashSet pinnedWriteOffsets = new LongOpenHashSet();
+
+    private long pinnedWriteCount;
     private boolean searchesByRequest;
     private int termIndex;
     private long nextOffset;
@@ -80,12 +86,22 @@ public final class MarkedSearch {
         termIndex = context.job.frozen() ? terms.size() : 0;
     }
 
+    /** Returns the number of the marked requests' writes to pinned fields. */
+    public long getPinnedWriteCount() {
+        return pinnedWriteCount;
+    }
+
     public boolean isComplete() {
         return termIndex == terms.size();
     }
 
     /** Searches the next page of the history before the end offset. Returns the work done. */
     public long searchPage() {
+        return searchPage(new Workers(null));
+    }
+
+    public long searchPage(Workers workers) {
+        var steps = new StepReader(context.history, reader);
         long firstMillis = Long.MIN_VALUE;
         long firstOffset = 0;
         long work = 0;
@@ -105,13 +121,7 @@ public final class MarkedSearch {
                     context.endOffset,
                     MAX_PAGE_RECORDS,
                     offsets);
-            for (int element = 0; element < offsets.size(); element++) {
-                reader.prefetchFrom(offsets, element);
-                RecordView record = reader.read(offsets.getLong(element));
-                if (record != null && record.isStep()) {
-                    checkStep(record, offsets.getLong(element));
-                }
-            }
+            steps.visitSteps(offsets, workers, this::checkStepAndPins);
             boolean hasMore = offsets.size() == MAX_PAGE_RECORDS;
             nextOffset = hasMore ? offsets.getLong(MAX_PAGE_RECORDS - 1) + 1 : 0;
             termIndex += hasMore ? 0 : 1;
@@ -121,14 +131,18 @@ public final class MarkedSearch {
         return work;
     }
 
-    /** Notes the step's request and its children, if they match. It may move the step's cursor. */
-    void checkStep(RecordView step, long offset) {
+    /**
+     * Notes the step's request and its children, if they match, and returns whether the request does. It may move the
+     * step's cursor.
+     */
+    public boolean checkStep(RecordView step, long offset) {
         // Children have their sender's principal.
         if (context.job.frozen() || !hasSelectedPrincipal(step)) {
-            return;
+            return false;
         }
         RequestInfo request = step.decodeRequest();
-        if (context.job.marks(request)) {
+        boolean isMarked = context.job.marks(request);
+        if (isMarked) {
             mark(request.id(), request.principal(), offset);
         }
         for (OpCursor op = step.rewindOps(); op.next(); ) {
@@ -136,11 +150,23 @@ public final class MarkedSearch {
                 mark(op.getCreatedId(), request.principal(), offset);
             }
         }
+        return isMarked;
     }
 
     /** Adds the requests that {@link #checkStep} has noted to the closure. */
-    void addMembers() {
+    public void addMembers() {
         context.members.addFound(marked);
+    }
+
+    /** Calls {@link #checkStep}, and counts the pinned writes of a marked step. */
+    void checkStepAndPins(RecordView step, long offset, int shardId) {
+        int count =
+                checkStep(step, offset) ? context.pinnedFields.countWrites(context.getServiceHash(shardId), step) : 0;
+        if (count > 0
+                && context.earlierClosures.findRemovalEpoch(step.getRequestId(), offset) == FoldState.SURVIVES
+                && pinnedWriteOffsets.add(offset)) {
+            pinnedWriteCount += count;
+        }
     }
 
     private boolean hasSelectedPrincipal(RecordView step) {

@@ -8,6 +8,7 @@ import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.NameTable;
 import dev.untaint.core.trace.fold.FoldState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,7 @@ public final class KeyScans {
     /** By key row: disjoint ranges, from their first offset to their end. */
     private final Int2ObjectOpenHashMap<TreeMap<Long, Long>> removedRanges = new Int2ObjectOpenHashMap<>();
 
+    private final IntOpenHashSet scannedKeyRows = new IntOpenHashSet(0);
     private long rangeCount;
 
     /** The last lookup: for this key and endOffset, the first get_all from cachedFromOffset is at cachedOffset. */
@@ -67,6 +69,7 @@ public final class KeyScans {
 
     /** Records that the get_all which {@link #findNext} returned last is removed. */
     public void removeLast() {
+        scannedKeyRows.add(cachedKeyRow);
         TreeMap<Long, Long> ranges = removedRanges.computeIfAbsent(cachedKeyRow, _ -> new TreeMap<>());
         rangeCount -= ranges.size();
         Map.Entry<Long, Long> previous = ranges.floorEntry(cachedFromOffset);
@@ -78,6 +81,11 @@ public final class KeyScans {
         cachedKeyRow = NameTable.NOT_FOUND;
     }
 
+    /** Returns whether a get_all has observed a difference in a field of the key. */
+    public boolean isScanned(int keyRow) {
+        return scannedKeyRows.contains(keyRow);
+    }
+
     /** Frees the ranges. Only between phases, when all removed get_alls belong to known members. */
     public void clearRanges() {
         removedRanges.clear();
@@ -87,7 +95,7 @@ public final class KeyScans {
     }
 
     public long getAllocatedBytes() {
-        return rangeCount * BYTES_PER_RANGE;
+        return rangeCount * BYTES_PER_RANGE + 3L * Integer.BYTES * scannedKeyRows.size();
     }
 
     private long lookUp(FieldName name, @Nullable NavigableMap<Long, Long> ranges, long fromOffset) {

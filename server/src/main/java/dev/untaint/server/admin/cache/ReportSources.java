@@ -6,10 +6,12 @@ import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.scan.DistributedCount;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +23,8 @@ import java.util.Set;
  *
  * @param directory for temporary files
  */
-record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, MemoryBudget budget) {
+record ReportSources(
+        LocalReplicas local, LeaderClient leaders, GroupCalls groups, Path directory, MemoryBudget budget) {
     private static final Duration CLOSURE_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration SUBJECT_CHECK_INTERVAL = Duration.ofMillis(250);
 
@@ -41,12 +44,26 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
      * their records. It ends with 202 once {@code subject} is outdated, since the groups' parts may then disagree.
      */
     ReportBlock.Source readPart(Report.Subject subject, ReportPart part) {
+        return readPart(subject, part, "");
+    }
+
+    /** Counts the exposed queries, and adds the groups' gaps to {@code gaps}. */
+    long countExposed(Report.Subject subject, ReportGaps gaps) throws Exception {
+        return DistributedCount.countQueries(
+                groups,
+                leaders,
+                query -> gaps.extractFrom(readPart(subject, ReportPart.EXPOSED_COUNT, query))
+                        .forEachBlock(_ -> {}));
+    }
+
+    private ReportBlock.Source readPart(Report.Subject subject, ReportPart part, String query) {
         return sink -> {
             while (!isReadable(subject)) {
                 Thread.sleep(CLOSURE_POLL_INTERVAL);
             }
             long[] checkedNanos = {System.nanoTime()};
-            GroupReportEndpoints.mergeParts(groups, subject.repairId(), part).forEachBlock(block -> {
+            String target = GroupReportEndpoints.getPath(subject.repairId(), part.name()) + query;
+            groups.mergeBlocks(target, _ -> true).forEachBlock(block -> {
                 // A failure closes the group's connection, which ends its scan.
                 if (System.nanoTime() - checkedNanos[0] > SUBJECT_CHECK_INTERVAL.toNanos()) {
                     requireCurrent(subject);

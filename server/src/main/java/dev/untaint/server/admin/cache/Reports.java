@@ -20,6 +20,7 @@ public final class Reports implements AutoCloseable {
         NodeReplicas replicas = services.replicas();
         sources = new ReportSources(
                 services.local(),
+                services.leaders(),
                 services.groups(),
                 replicas.getDataDirectory(),
                 replicas.getContext().tracerBudget());

@@ -86,6 +86,7 @@ public final class ClusterEndpoints {
         Topology topology = replicas.getContext().topology().get();
         List<StreamState> streams = local.readGroup(LogGroup::getStreams);
         List<String> downShards = local.readGroup(group -> streams.stream()
+                .filter(stream -> !stream.isDormant(group.getTopology()))
                 .map(StreamState::shardId)
                 .filter(group::isShardDown)
                 .map(shardId -> topology.getShard(shardId).getName())

@@ -8,6 +8,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
@@ -94,7 +95,11 @@ public final class HistoryJson {
             json.writeStringProperty("outcome", Json.formatConstant(step.outcome()));
         }
         json.writeArrayPropertyStart("ops");
+        LongSet withheldIds = step.details().collectWithheldIds();
         for (Op op : step.ops()) {
+            if (op instanceof Op.Emit emit && withheldIds.contains(emit.effectId())) {
+                continue;
+            }
             writeOpObject(op);
         }
         json.writeEndArray();

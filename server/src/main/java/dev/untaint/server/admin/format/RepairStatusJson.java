@@ -6,11 +6,14 @@ import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Inclusion;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.ReplayCounts;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.SelectorResolver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,7 +34,20 @@ public final class RepairStatusJson {
                 .put("swept_fields", status.sweptFields())
                 .put("effects", status.counts().effects())
                 .put("created_at", Json.formatTime(repair.createdMillis()));
-        json.set("selector", describeSelector(repair.selector(), repair.criteria()));
+        boolean hasTarget = repair.kind().hasTarget();
+        json.put("mode", Json.formatConstant(repair.kind()))
+                .put(
+                        "uses_replay_engine",
+                        repair.kind().replays() || status.counts().replay() != null)
+                .put("target_repair_id", hasTarget ? Long.toString(repair.targetRepairId()) : null)
+                .set("selector", hasTarget ? null : describeSelector(repair.selector(), repair.criteria()))
+                .put("marked_pinned_writes", status.counts().markedPinnedWrites())
+                .putPOJO("pins", formatPins(repair.pins()))
+                .putPOJO(
+                        "replay",
+                        repair.kind().replays()
+                                ? Objects.requireNonNullElse(status.counts().replay(), ReplayCounts.ZERO)
+                                : null);
         json.putNull("max_tainted_requests").putNull("planned_requests");
         Repair.Plan plan = repair.plan();
         if (plan != null) {
@@ -40,13 +56,19 @@ public final class RepairStatusJson {
         }
         List<String> warnings = new ArrayList<>(activityWarnings);
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
-        if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
+        if (plan != null
+                && !hasTarget
+                && status.counts().markedRequests() == 0
+                && status.phase() != RepairStatus.Phase.TRACING) {
             warnings.add("the selector matches no command");
         }
         switch (repair.state()) {
             case Repair.Unapplied(String reason) -> {
                 long expiryMillis = repair.createdMillis() + RepairStatus.PLAN_LIFETIME_MILLIS;
                 json.put("expires_at", Json.formatTime(expiryMillis)).put("reason", reason.isEmpty() ? null : reason);
+                if (status.counts().markedPinnedWrites() > 0) {
+                    warnings.add(describePinnedWrites(status));
+                }
                 if (expiryMillis - nowMillis < EXPIRY_WARNING_MILLIS) {
                     warnings.add("the plan is cancelled at " + Json.formatTime(expiryMillis) + " unless it is applied");
                 }
@@ -55,17 +77,28 @@ public final class RepairStatusJson {
                 json.put("longest_hold_millis", done.longestHoldMillis())
                         .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
-            case Repair.Queued(long _, long maxTainted)
+            case Repair.Queued(long _, long maxTainted, boolean _)
             when maxTainted != Long.MAX_VALUE -> json.put("max_tainted_requests", maxTainted);
             case Repair.Queued _, Repair.Committed _ -> {}
         }
         return json.putPOJO("warnings", warnings);
     }
 
-    /** Returns what the status of {@code repair} must say about its principal's later commands. */
+    /** Returns the warnings about {@code repair} that follow from the groups' reports. */
     public static List<String> listActivityWarnings(@Nullable PolicyControl policy, Repair repair) {
+        if (policy == null) {
+            return List.of();
+        }
+        List<String> warnings = new ArrayList<>(listPrincipalWarnings(policy, repair));
+        if (repair.state() instanceof Repair.Unapplied || repair.state() instanceof Repair.Queued) {
+            warnings.addAll(policy.listPinWarnings());
+        }
+        return warnings;
+    }
+
+    private static List<String> listPrincipalWarnings(PolicyControl policy, Repair repair) {
         String principal = repair.selector().principal();
-        if (principal == null || policy == null || !policy.hasLaterCommands(repair.id())) {
+        if (principal == null || !policy.hasLaterCommands(repair.id())) {
             return List.of();
         }
         String commands =
@@ -94,6 +127,16 @@ public final class RepairStatusJson {
                 .put("id", Long.toString(repairId))
                 .put("state", Json.formatConstant(phase))
                 .putPOJO("blocked_on", blockedOn);
+    }
+
+    public static String describePinnedWrites(RepairStatus status) {
+        return "pinned fields keep " + status.counts().markedPinnedWrites()
+                + " writes of marked requests; review the list pinned-writes,"
+                + " and confirm with keep_pinned_writes (--keep-pinned-writes)";
+    }
+
+    public static List<String> formatPins(List<Pin> pins) {
+        return pins.stream().map(pin -> pin.service() + "/" + pin.field()).toList();
     }
 
     public static ObjectNode describeSelector(Selector selector, String criteria) {

@@ -6,13 +6,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The body of an apply: how far the closure may outgrow the plan that was reviewed. */
+/** The body of an apply: how far the closure may outgrow the plan that was reviewed, and what is confirmed. */
 public record ApplyBound(
         @Nullable Long reviewedRequests,
         @Nullable Double marginPercent,
         @Nullable Long maxTaintedRequests,
-        boolean unbounded) {
-    static final ApplyBound NONE = new ApplyBound(null, null, null, false);
+        boolean unbounded,
+        boolean keepPinnedWrites) {
+    static final ApplyBound NONE = new ApplyBound(null, null, null, false, false);
 
     private static final double DEFAULT_MARGIN_PERCENT = 10;
 
@@ -22,7 +23,7 @@ public record ApplyBound(
     /** Returns the bound for {@code repair}, which is {@link Long#MAX_VALUE} if there is none. */
     long computeMaxTaintedRequests(Repair repair) {
         validate();
-        if (unbounded || equals(NONE)) {
+        if (unbounded || (reviewedRequests == null && marginPercent == null && maxTaintedRequests == null)) {
             return Long.MAX_VALUE;
         }
         if (maxTaintedRequests != null) {

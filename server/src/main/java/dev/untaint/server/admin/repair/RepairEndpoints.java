@@ -4,78 +4,46 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.selection.Resolution;
-import dev.untaint.core.selection.SelectorResolver;
+import dev.untaint.core.loss.LogIds;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.RepairStatusJson;
-import dev.untaint.server.admin.format.SelectorJson;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.admin.routing.Routing;
-import dev.untaint.server.admin.search.Lookups;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The calls that create, change and show repairs. The coordinator answers them. */
+/** The calls that apply, cancel and show repairs. The coordinator answers them. */
 public final class RepairEndpoints {
-    private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1024;
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1_500);
-    private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-
-    private record CreateRequest(
-            @Nullable SelectorJson selector,
-            boolean apply,
-            @Nullable String idempotencyKey) {}
 
     /** With {@code onlyIfPlanned}, a repair that someone has applied meanwhile is not cancelled. */
     private record CancelRequest(boolean onlyIfPlanned) {}
 
-    private record SelectionRequest(@Nullable SelectorJson selector) {}
-
-    private record SelectionJson(
-            long matchedRequests,
-            long undoneRequests,
-            long excludedRequests,
-            List<String> unknownRequestIds,
-            List<String> unknownTraceIds,
-            List<String> warnings) {}
-
     private final LeaderClient leaders;
     private final LocalReplicas local;
     private final Routing routing;
-    private final AdminServices services;
     private final ProgressEstimator estimator = new ProgressEstimator();
 
     public RepairEndpoints(AdminServices services) {
         leaders = services.leaders();
         local = services.local();
         routing = services.routing();
-        this.services = services;
     }
 
     public void register(RoutesConfig routes) {
-        routes.post("/v1/repairs", this::routeCreation);
-        routes.post(AccessControl.SELECTIONS_PATH, this::checkSelection);
         routes.post("/v1/repairs/{id}/apply", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::applyRepair));
         routes.post("/v1/repairs/{id}/cancel", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::cancelRepair));
         routes.get("/v1/repairs", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::listRepairs));
@@ -86,83 +54,26 @@ public final class RepairEndpoints {
         routes.get("/v1/repairs/{id}", context -> getStatusOrBlocked(context, getStatus));
     }
 
-    private static SelectorJson requireSelector(@Nullable SelectorJson selector) {
-        if (selector == null) {
-            throw ApiException.createInvalid("the body needs a selector");
-        }
-        return selector;
-    }
-
-    private void checkSelection(Context context) throws Exception {
-        SelectorJson selector = requireSelector(Json.readBody(context, SelectionRequest.class).selector);
-        long nowMillis = local.getClusterTimeMillis();
-        Resolution result = createResolver(selector, nowMillis).resolve(selector.toSelection(nowMillis));
-        Json.respond(
-                context,
-                new SelectionJson(
-                        result.markedIds().length,
-                        result.undoneCount(),
-                        result.excludedCount(),
-                        Arrays.stream(result.unknownRequestIds())
-                                .mapToObj(Ids::formatRequestId)
-                                .toList(),
-                        result.unknownTraceIds().stream().map(TraceId::toString).toList(),
-                        result.warnings()));
-    }
-
-    private SelectorResolver createResolver(SelectorJson terms, long nowMillis) {
-        services.checkService(terms.service());
-        return new SelectorResolver(
-                new Lookups(services.groups()),
-                nowMillis,
-                services.replicas().getContext().retentionMillis());
-    }
-
-    private void routeCreation(Context context) throws Exception {
-        CreateRequest request = Json.readBody(context, CreateRequest.class);
-        Duration timeout =
-                requireSelector(request.selector).toSelection(Long.MAX_VALUE).needsResolution()
-                        ? RESOLUTION_TIMEOUT
-                        : LeaderClient.LONG_TIMEOUT;
-        routing.onCoordinator(timeout, _ -> createRepair(context, request)).handle(context);
-    }
-
-    private void createRepair(Context context, CreateRequest request) throws Exception {
-        local.requireTracking();
-        SelectorJson terms = requireSelector(request.selector);
-        String key = Objects.requireNonNullElse(request.idempotencyKey, "");
-        if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
-            throw ApiException.createInvalid(
-                    "idempotency_key exceeds the limit of " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
-        }
-        long nowMillis = local.getAgreedTimeMillis();
-        long digest =
-                UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
-        Selector selector = createResolver(terms, nowMillis).createSelector(terms.toSelection(nowMillis));
-        String criteria = terms.describeCriteria();
-        ObjectNode details =
-                RepairStatusJson.describeSelector(selector, criteria).put("apply", request.apply);
-        long id = local.submit(
-                context,
-                "repair.create",
-                "",
-                details.toString(),
-                new MetadataCommand.Create(selector, criteria, request.apply, key, digest, nowMillis));
-        Json.respond(context, Map.of("id", Long.toString(id)));
-    }
-
     private void applyRepair(Context context) {
         ApplyBound bound =
                 context.bodyAsBytes().length == 0 ? ApplyBound.NONE : Json.readBody(context, ApplyBound.class);
-        Repair repair = findStatus(context).repair();
+        RepairStatus reviewed = findStatus(context);
+        Repair repair = reviewed.repair();
+        if (repair.state() instanceof Repair.Unapplied
+                && reviewed.counts().markedPinnedWrites() > 0
+                && !bound.keepPinnedWrites()) {
+            throw ApiException.createConflict(
+                    "repair " + repair.id() + " is not applied: " + RepairStatusJson.describePinnedWrites(reviewed));
+        }
         long maxTainted = bound.computeMaxTaintedRequests(repair);
         requireWithinBound(repair, maxTainted);
         local.submit(
                 context,
                 "repair.apply",
                 "repair " + repair.id(),
-                maxTainted == Long.MAX_VALUE ? "unbounded" : "at most " + maxTainted + " tainted requests",
-                new MetadataCommand.Apply(repair.id(), maxTainted));
+                (maxTainted == Long.MAX_VALUE ? "unbounded" : "at most " + maxTainted + " tainted requests")
+                        + (bound.keepPinnedWrites() ? ", keeps pinned writes" : ""),
+                new MetadataCommand.Apply(repair.id(), maxTainted, bound.keepPinnedWrites()));
         RepairStatus status = findStatus(context);
         requireWithinBound(status.repair(), maxTainted);
         respondWithStatus(context, status);
@@ -226,7 +137,9 @@ public final class RepairEndpoints {
                 getStatus.handle(context);
                 return;
             } catch (ApiException error) {
-                if (!error.isUnavailable() || LeaderClient.isForwarded(context)) {
+                if (!error.isUnavailable()
+                        || LeaderClient.isForwarded(context)
+                        || LogIds.describesStop(String.valueOf(error.getMessage()))) {
                     throw error;
                 }
             }

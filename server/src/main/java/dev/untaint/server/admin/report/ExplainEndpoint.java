@@ -52,13 +52,16 @@ public final class ExplainEndpoint {
 
     private final AdminServices services;
     private final Lookups lookups;
+    private final ReplayExplainer replayExplainer;
 
     public ExplainEndpoint(AdminServices services) {
         this.services = services;
         lookups = new Lookups(services.groups());
+        replayExplainer = new ReplayExplainer(services);
     }
 
     public void register(RoutesConfig routes) {
+        replayExplainer.register(routes);
         routes.get(
                 "/v1/repairs/{id}/explain",
                 services.routing().byGroup(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain),
@@ -77,7 +80,12 @@ public final class ExplainEndpoint {
                 ? 0
                 : services.getOwner(Parameters.require(context, "service"), Parameters.require(context, "key"))
                         .group();
-        ReportEndpoints.requireClosure(services.leaders(), repairId);
+        if (ReportEndpoints.requireClosure(services.leaders(), repairId)
+                .path("uses_replay_engine")
+                .asBoolean()) {
+            replayExplainer.explain(context, group);
+            return;
+        }
         String target = "/v1/repairs/" + repairId + "/explain?"
                 + Parameters.copy(context, List.of("request_id", "service", "key", "field"));
         CauseChain chain = services.groups().get(group, target, CauseChain.class, LeaderClient.LONG_TIMEOUT);

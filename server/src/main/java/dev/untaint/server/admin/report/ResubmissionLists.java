@@ -1,8 +1,10 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.coordinator.Resubmission;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
@@ -16,10 +18,12 @@ import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The lists of a resubmission. Each group's leader makes its part from the records that the shards wrote. */
+/**
+ * The status and lists of a resubmission in data of schema version 3. Each group's leader makes its part of a list from
+ * the records that the shards wrote.
+ */
 public final class ResubmissionLists {
     private static final String REQUESTS = "resubmission/requests";
     private static final String WITHHELD = "resubmission/withheld";
@@ -46,6 +53,9 @@ public final class ResubmissionLists {
     }
 
     public void register(RoutesConfig routes) {
+        routes.get(
+                "/v1/repairs/{id}/resubmission",
+                services.routing().onCoordinator(LeaderClient.SHORT_TIMEOUT, this::respondWithStatus));
         registerPart(routes, REQUESTS, StreamRecord.Resubmitted.class, ResubmissionLists::convertResult);
         registerPart(routes, WITHHELD, StreamRecord.Withheld.class, ResubmissionLists::convertWithheld);
         registerPart(
@@ -57,6 +67,24 @@ public final class ResubmissionLists {
                         : null);
         registerList(routes, REQUESTS, "handler", "status", "reason");
         registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
+    }
+
+    private void respondWithStatus(Context context) {
+        long id = Parameters.getRepairId(context);
+        ObjectNode json = Json.createObject()
+                .put("undone_requests", services.local().getStatus(id).counts().taintedRequests());
+        Optional<Resubmission> stored =
+                services.local().readPolicy(policy -> Optional.ofNullable(policy.findResubmission(id)));
+        ResubmissionProgress result = stored.map(Resubmission::result).orElse(ResubmissionProgress.UNKNOWN);
+        if (result.equals(ResubmissionProgress.UNKNOWN)) {
+            json.put("state", stored.isEmpty() ? "not_started" : "interrupted");
+        } else {
+            json.put("state", "done")
+                    .put("completed", result.completed())
+                    .put("failed", result.failed())
+                    .put("skipped", result.skipped());
+        }
+        Json.respond(context, json);
     }
 
     private void registerList(RoutesConfig routes, String name, String... ownColumns) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The calls that list and sign off the effects that need a person. The coordinator answers them. */
+/** The calls that list, sign off and release the effects that need a person. The coordinator answers them. */
 public final class WorklistEndpoints {
     private static final String PATH = "/v1/repairs/{id}/worklist";
     private static final int MAX_EFFECT_IDS = 10_000;
@@ -58,6 +58,9 @@ public final class WorklistEndpoints {
         }
     }
 
+    private record ReleaseRequest(
+            @Nullable String note, @Nullable List<String> effectIds) {}
+
     private final AdminServices services;
     private final LocalReplicas local;
     private final Reports reports;
@@ -76,15 +79,27 @@ public final class WorklistEndpoints {
                 QueryCheck.acceptList(RepairList.EFFECTS.getFilters()).add("open"));
         routes.get(PATH + "/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
         routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
+        routes.post(PATH + "/releases", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::releaseEffects));
     }
 
-    private WorklistSection getWorklist(Context context) throws InterruptedException {
+    private WorklistSection getWorklist(Context context) throws Exception {
         long repairId = Parameters.getRepairId(context);
         if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
             throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
         }
-        return reports.getReport(repairId, false)
-                .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)));
+        List<Object> version = List.of(
+                local.readPolicy(policy -> policy.getWorklistVersion(repairId)),
+                WorklistSection.readLateRows(services.groups(), repairId).size());
+        return reports.getReport(repairId, false).getWorklist(version);
+    }
+
+    private WorklistSection getWorklistForUpdate(Context context) throws Exception {
+        try {
+            return getWorklist(context);
+        } catch (ApiException error) {
+            // A 202 would say that the update was accepted.
+            throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
+        }
     }
 
     private WorklistView createView(Context context, Worklist worklist) {
@@ -97,7 +112,7 @@ public final class WorklistEndpoints {
                 coordinator -> coordinator.getAdminRecords().listSignOffs(repairId));
     }
 
-    private void getSummary(Context context) throws InterruptedException {
+    private void getSummary(Context context) throws Exception {
         Json.respond(
                 context, createView(context, getWorklist(context).worklist()).createSummary());
     }
@@ -125,17 +140,23 @@ public final class WorklistEndpoints {
         Lists.respond(context, columns, (cursor, limit) -> section.readPage(view, cursor, limit, filter));
     }
 
-    private void signOff(Context context) throws InterruptedException {
+    private void signOff(Context context) throws Exception {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request);
-        Worklist worklist;
-        try {
-            worklist = getWorklist(context).worklist();
-        } catch (ApiException error) {
-            // A 202 would say that the sign-off was accepted.
-            throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
+        submitSignOff(context, request, note, getWorklistForUpdate(context).worklist());
+    }
+
+    private void releaseEffects(Context context) throws Exception {
+        ReleaseRequest request = Json.readBody(context, ReleaseRequest.class);
+        String note = requireNote(request.note, "a release");
+        WorklistSection section = getWorklistForUpdate(context);
+        long[] effectIds = parseEffectIds(Objects.requireNonNullElse(request.effectIds, List.of()), section.worklist())
+                .toArray();
+        // No sign-off may come between the check for one and the release.
+        synchronized (this) {
+            var releases = new EffectReleases(services, section, createView(context, section.worklist()));
+            Json.respond(context, releases.releaseEffects(context, effectIds, note));
         }
-        submitSignOff(context, request, note, worklist);
     }
 
     /** One at a time, so that each sign-off is checked against all earlier ones. */
@@ -190,10 +211,14 @@ public final class WorklistEndpoints {
         if (request.effectIds != null && (request.reviewedTotal != null || request.reviewedOpen != null)) {
             throw ApiException.createInvalid("reviewed_total and reviewed_open do not apply to effect_ids");
         }
-        if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
-            throw ApiException.createInvalid("a sign-off needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
+        return requireNote(request.note, "a sign-off");
+    }
+
+    private static String requireNote(@Nullable String note, String action) {
+        if (note == null || note.isBlank() || note.length() > MAX_NOTE_LENGTH) {
+            throw ApiException.createInvalid(action + " needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
         }
-        return request.note;
+        return note;
     }
 
     private static LongStream parseEffectIds(List<String> ids, Worklist worklist) {

@@ -10,6 +10,7 @@ import io.javalin.http.Header;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -96,7 +97,22 @@ public final class LeaderClient implements AutoCloseable {
             String authorization, int group, String method, String target, @Nullable Object request, Duration timeout)
             throws IOException {
         byte[] encoded = request == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(request);
-        HttpResponse<InputStream> response = send(authorization, group, method, target, encoded, timeout);
+        return readBody(send(authorization, group, method, target, encoded, timeout));
+    }
+
+    /** Calls one replica, whether or not it leads. Returns the body of a successful call, or throws the error. */
+    public InputStream callReplica(int group, int replica, String method, String target, byte[] body)
+            throws IOException {
+        LogNodeConfig node = cluster.get().getLogNodes(group).get(replica);
+        try {
+            return readBody(sendToNode(rootAuthorization, node, method, target, body, LONG_TIMEOUT));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the call to " + node.name() + " was interrupted");
+        }
+    }
+
+    private static InputStream readBody(HttpResponse<InputStream> response) throws IOException {
         if (response.statusCode() == HttpStatus.OK.getCode()) {
             return response.body();
         }
@@ -116,14 +132,8 @@ public final class LeaderClient implements AutoCloseable {
         List<String> failures = new ArrayList<>();
         for (int count = 0; count < replicas.size(); count++) {
             LogNodeConfig node = replicas.get((first + count) % replicas.size());
-            HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
-                    .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-                    .header(Header.AUTHORIZATION, authorization)
-                    .header(FORWARDED_HEADER, "true")
-                    .timeout(timeout)
-                    .build();
             try {
-                HttpResponse<InputStream> response = http.send(request, _ -> createBodySubscriber(node));
+                HttpResponse<InputStream> response = sendToNode(authorization, node, method, target, body, timeout);
                 if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
                     leaderReplicas.put(group, node.replica());
                     return response;
@@ -145,6 +155,18 @@ public final class LeaderClient implements AutoCloseable {
         }
         String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
         throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
+    }
+
+    private HttpResponse<InputStream> sendToNode(
+            String authorization, LogNodeConfig node, String method, String target, byte[] body, Duration timeout)
+            throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+                .header(Header.AUTHORIZATION, authorization)
+                .header(FORWARDED_HEADER, "true")
+                .timeout(timeout)
+                .build();
+        return http.send(request, _ -> createBodySubscriber(node));
     }
 
     private HttpResponse.BodySubscriber<InputStream> createBodySubscriber(LogNodeConfig node) {

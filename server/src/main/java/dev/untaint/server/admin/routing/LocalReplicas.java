@@ -201,6 +201,10 @@ public final class LocalReplicas {
         if (coordinator == null || !coordinator.isLeader()) {
             throw createNotLeaderError(LogIds.METADATA, "this node is not the coordinator");
         }
+        String diskError = replicas.getLosses().getSharedDiskError();
+        if (!diskError.isEmpty()) {
+            throw ApiException.createUnavailable(diskError);
+        }
         return coordinator;
     }
 

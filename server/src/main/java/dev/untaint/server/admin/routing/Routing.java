@@ -59,7 +59,7 @@ public final class Routing {
                 onCluster.handle(context);
                 return;
             }
-            int group = parseGroup(text);
+            int group = parseGroup(context, text);
             if (group == node.getGroup()) {
                 runOnLeader(context, group, timeout, onGroup);
             } else {
@@ -140,15 +140,16 @@ public final class Routing {
     /** Returns a test for the group that the call names, or else for all groups. */
     public IntPredicate selectGroups(Context context) {
         String text = context.queryParam(GROUP_PARAMETER);
-        return group -> text == null || group == parseGroup(text);
+        return group -> text == null || group == parseGroup(context, text);
     }
 
-    private int parseGroup(String text) {
+    private int parseGroup(Context context, String text) {
         return IntStream.range(0, getGroupCount())
                 .filter(candidate -> text.equals(Integer.toString(candidate)))
                 .findFirst()
-                .orElseThrow(() ->
-                        ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
+                .orElseThrow(() -> LeaderClient.isForwarded(context)
+                        ? ApiException.createUnavailable("this node does not know log group " + text + " yet")
+                        : ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
     }
 
     private void runOnLeader(Context context, int group, Duration timeout, Handler handler) throws Exception {

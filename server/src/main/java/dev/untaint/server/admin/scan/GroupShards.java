@@ -1,16 +1,25 @@
 package dev.untaint.server.admin.scan;
 
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
+import dev.untaint.core.message.InspectionMessage.PairingsPreviewed;
+import dev.untaint.core.message.InspectionMessage.PreviewPairings;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.report.scan.ShardAccess;
 import dev.untaint.core.report.scan.ShardEvaluation;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.replica.ShardInspections;
 import dev.untaint.server.replica.ShardInspector;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class GroupShards implements ShardAccess {
     /** A shard that keeps its lease is asked this often. Under load, some of many shards miss any one timeout. */
     static final int MAX_FLUSH_ATTEMPTS = 15;
+
+    private static final Duration HANDLERS_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration PAIRING_TIMEOUT = Duration.ofSeconds(10);
 
     private final LocalReplicas local;
     private final ShardInspections inspections;
@@ -28,6 +41,13 @@ final class GroupShards implements ShardAccess {
         inspections = services.replicas().getInspections();
     }
 
+    /** Has the shards flush their stores while the scan starts. After a failure, the first evaluation repeats that. */
+    void startInspection() {
+        var _ = CompletableFuture.runAsync(
+                () -> getSharedInspector().inspectGroup(true, ShardEvaluator.FIRST_TIMEOUT),
+                Thread::startVirtualThread);
+    }
+
     @Override
     public ShardEvaluation startEvaluation() {
         return new ShardEvaluator(getSharedInspector());
@@ -35,7 +55,34 @@ final class GroupShards implements ShardAccess {
 
     @Override
     public Set<Integer> flushQueryReads(Set<Integer> shardIds) {
-        return flushShards(inspections, shardIds, local::selectLiveShards);
+        Set<Integer> activeIds = new TreeSet<>(shardIds);
+        local.readGroup(group -> group.getStreams().stream()
+                        .filter(stream -> stream.isDormant(group.getTopology()))
+                        .toList())
+                .forEach(stream -> activeIds.remove(stream.shardId()));
+        return flushShards(inspections, activeIds, local::selectLiveShards);
+    }
+
+    @Override
+    public Map<ShardInfo, List<String>> listResubmittableHandlers() {
+        Map<ShardInfo, List<String>> namesByShard = new HashMap<>();
+        getSharedInspector()
+                .inspectGroup(true, HANDLERS_TIMEOUT)
+                .forEach((shard, response) ->
+                        response.ifPresent(inspected -> namesByShard.put(shard, inspected.resubmittableHandlers())));
+        return namesByShard;
+    }
+
+    @Override
+    public @Nullable List<EffectPairing> previewPairings(ShardInfo shard, List<FeedItem.CallEmits> calls) {
+        if (local.selectLiveShards(List.of(shard.id())).isEmpty()) {
+            return null;
+        }
+        return inspections
+                .askShard(shard.id(), id -> new PreviewPairings(id, calls), PairingsPreviewed.class, PAIRING_TIMEOUT)
+                .join()
+                .map(PairingsPreviewed::pairings)
+                .orElse(null);
     }
 
     @Override

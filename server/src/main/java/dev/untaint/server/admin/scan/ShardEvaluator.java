@@ -29,9 +29,14 @@ import org.jspecify.annotations.Nullable;
  * asked again, and its results are null. One thread uses this at a time, and runs the callbacks.
  */
 final class ShardEvaluator implements ShardEvaluation {
-    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration FIRST_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
-    private static final int MAX_BATCH_ITEMS = 1_024;
+    private static final int MAX_BATCH_KEYS = 1_024;
+
+    /** An effect costs its shard only a lookup, so the round trips dominate. */
+    private static final int MAX_BATCH_ITEMS = 4_096;
+
     private static final long MAX_BATCH_BYTES = 512 << 10;
     /** Bounds the batches of all shards together. */
     private static final long MAX_TOTAL_BYTES = 4 << 20;
@@ -112,7 +117,9 @@ final class ShardEvaluator implements ShardEvaluation {
         totalBytes += bytes;
         if (totalBytes >= MAX_TOTAL_BYTES) {
             flush();
-        } else if (batch.bytes >= MAX_BATCH_BYTES || batch.getItemCount() >= MAX_BATCH_ITEMS) {
+        } else if (batch.bytes >= MAX_BATCH_BYTES
+                || batch.keys.size() >= MAX_BATCH_KEYS
+                || batch.getItemCount() >= MAX_BATCH_ITEMS) {
             batches.remove(shard);
             sendBatch(shard, batch);
         }

@@ -3,6 +3,7 @@ package dev.untaint.server.admin.search;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.selection.KeyHistorySearch;
 import dev.untaint.core.selection.RequestSearch;
@@ -207,6 +208,9 @@ public final class SearchEndpoints {
 
     private static int[] parseCallPath(JsonNode step) {
         String path = Json.getText(step, "call_path");
+        if (path.startsWith("e")) {
+            return new int[] {Integer.MAX_VALUE}; // The result of an effect follows all calls.
+        }
         return path.isEmpty()
                 ? new int[0]
                 : Stream.of(path.split("\\.")).mapToInt(Integer::parseInt).toArray();
@@ -235,6 +239,9 @@ public final class SearchEndpoints {
         StepPage page = new StepPage(services.getTopology(), Lists.getLimit(context));
         long toOffset = cursor == null ? Long.MAX_VALUE : Parameters.parseCount("cursor", cursor);
         OptionalLong next = search.searchPage(history, toOffset, page::offer, Lists.startPageTimer());
+        try (ReportMemory memory = services.createReportMemory()) {
+            page.addReplays(history, memory);
+        }
         page.getRows().stream().filter(row -> row.has("request_id")).forEach(row -> addUndoingRepair(history, row));
         Json.respond(
                 context,

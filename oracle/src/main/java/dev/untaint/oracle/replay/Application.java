@@ -1,0 +1,30 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.RequestIds;
+import dev.untaint.oracle.Value;
+
+/** The code that is deployed during a repair, and the inputs that the system derives for steps without an original. */
+public interface Application {
+    boolean isReplayable(Target root);
+
+    Handler createHandler(CallSite call, Value.Bytes input);
+
+    /** {@code occurrence} counts the call's earlier sends with the same {@code target} and {@code delayMillis}. */
+    long deriveChildId(CallSite call, Target target, long delayMillis, int occurrence);
+
+    /** {@code occurrence} counts the call's earlier emits of {@code type}. */
+    long deriveEffectId(CallSite call, String type, int occurrence);
+
+    default long deriveTimeMillis(Order order) {
+        return RequestIds.getTimeMillis(order.timestamp());
+    }
+
+    default boolean hasReconciler(String service, String effectType) {
+        return false;
+    }
+
+    /** Only originals have this limit: like any repair, a replay may leave a key beyond it. */
+    default int getMaxFieldsPerKey() {
+        return Integer.MAX_VALUE;
+    }
+}
