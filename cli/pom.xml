@@ -56,6 +56,10 @@
       <artifactId>untaint-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -34,5 +34,9 @@
       <artifactId>untaint-oracle</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>untaint-faults</artifactId>
-  <description>A file system that injects faults, for tests of the storage code.</description>
+  <description>For tests: a file system that injects faults, and the annotation for expected failures.</description>
   <dependencies>
     <dependency>
       <!-- Only for the delegating file system of its mockfile package. -->
@@ -20,6 +20,10 @@
           <artifactId>junit</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
     </dependency>
   </dependencies>
 </project>

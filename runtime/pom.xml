@@ -38,5 +38,9 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -41,5 +41,9 @@
       <groupId>io.javalin</groupId>
       <artifactId>javalin</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
   </dependencies>
 </project>
