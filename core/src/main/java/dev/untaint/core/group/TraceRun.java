@@ -286,7 +286,8 @@ final class TraceRun {
                 List.copyOf(batches),
                 Math.min(driver.getOutput().firstOffset(), driver.getEndOffset()),
                 driver.getEndOffset(),
-                createBases());
+                createBases(),
+                term.node.getClusterMillisOrUnknown());
     }
 
     private FoldBases createBases() {

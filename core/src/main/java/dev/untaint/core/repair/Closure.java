@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstOffset at most the offset of the first write of a member in this group's history
  * @param endOffset the end of the history that was traced. No step between this and the activation exists.
  * @param bases null if an earlier release saved the closure
+ * @param cutoverMillis the cluster time at which the group prepared the commit; 0 if an earlier release saved the closure
  */
 public record Closure(
         long repairId,
@@ -20,16 +21,24 @@ public record Closure(
         List<MemberBatch> batches,
         long firstOffset,
         long endOffset,
-        @Since(4) @Nullable FoldBases bases) {
+        @Since(4) @Nullable FoldBases bases,
+        @Since(5) long cutoverMillis) {
     /** Creates a closure without bases. */
     public Closure(
             long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
-        this(repairId, epoch, selector, batches, firstOffset, endOffset, null);
+        this(repairId, epoch, selector, batches, firstOffset, endOffset, null, 0);
     }
 
     public Closure withContent(List<MemberBatch> otherBatches, long otherFirstOffset, long otherEndOffset) {
         return new Closure(
-                repairId, epoch, selector, List.copyOf(otherBatches), otherFirstOffset, otherEndOffset, bases);
+                repairId,
+                epoch,
+                selector,
+                List.copyOf(otherBatches),
+                otherFirstOffset,
+                otherEndOffset,
+                bases,
+                cutoverMillis);
     }
 
     public FoldBases getBases() {
@@ -37,7 +46,7 @@ public record Closure(
     }
 
     public Closure withBases(FoldBases otherBases) {
-        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases);
+        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, cutoverMillis);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */

@@ -86,6 +86,15 @@ public final class GroupHistory {
                 .orElse(NO_REPAIR);
     }
 
+    /** Returns the {@link Closure#cutoverMillis} of the repair of {@code epoch}, or 0 if it is unknown. */
+    long findCutoverMillis(int epoch) {
+        return closures.stream()
+                .filter(closure -> closure.epoch() == epoch)
+                .mapToLong(Closure::cutoverMillis)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Visits the requests that match, each at least once, and once with its root call if that is in this group. */
     public void forEachMatch(Selector selector, MatchVisitor visitor) {
         LongOpenHashSet listedIds = new LongOpenHashSet();

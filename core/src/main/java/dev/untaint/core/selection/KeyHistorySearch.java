@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the steps and compensations of a key, newest first. A {@code get_all} reads every field. A compensation has no
- * time, so it is in the range if it was appended within it.
+ * Finds the steps and compensations of a key, newest first. A {@code get_all} reads every field. A compensation has the
+ * time of its repair's cutover. If an earlier release saved the closure, it has the time at which it was appended.
  *
  * @param field null for all fields
  * @param fromMillis inclusive
@@ -37,7 +37,7 @@ public record KeyHistorySearch(
         OptionalLong[] nextOffset = {OptionalLong.empty()};
         source.visitBackward(listTerms(), writesOnly, history.findFirstOffset(fromMillis), toOffset, stored -> {
             if (source.getShard(stored).service().equals(service)
-                    && matches(stored, laterOffset)
+                    && matches(source, stored, laterOffset)
                     && !page.test(stored)) {
                 nextOffset[0] = OptionalLong.of(stored.offset() + 1);
             } else if (isTimedOut.getAsBoolean()) {
@@ -57,7 +57,7 @@ public record KeyHistorySearch(
         return writesOnly ? Map.of(Index.FIELD, fieldTerm) : Map.of(Index.FIELD, fieldTerm, Index.KEY_SCAN, keyTerm);
     }
 
-    private boolean matches(StoredRecord stored, long laterOffset) {
+    private boolean matches(GroupHistory source, StoredRecord stored, long laterOffset) {
         return switch (stored.record()) {
             case StreamRecord.Step step ->
                 step.key().equals(key)
@@ -67,10 +67,14 @@ public record KeyHistorySearch(
                                 || step.ops().stream().anyMatch(this::matchesOp));
             case StreamRecord.Compensated compensated ->
                 compensated.key().equals(key)
-                        && stored.offset() < laterOffset
+                        && isInRange(source.findCutoverMillis(compensated.epoch()), stored.offset() < laterOffset)
                         && compensated.changes().stream().anyMatch(change -> matchesField(change.field()));
             default -> false;
         };
+    }
+
+    private boolean isInRange(long cutoverMillis, boolean isAppendedInRange) {
+        return cutoverMillis == 0 ? isAppendedInRange : cutoverMillis >= fromMillis && cutoverMillis <= toMillis;
     }
 
     private boolean matchesOp(Op op) {

@@ -241,9 +241,8 @@ final class TestRun {
                         List.copyOf(group.members),
                         group.output.firstOffset(),
                         group.endOffset,
-                        group.output.bases() != null
-                                ? new FoldBases(true, group.shardIds, group.output.bases())
-                                : null))
+                        group.output.bases() != null ? new FoldBases(true, group.shardIds, group.output.bases()) : null,
+                        0))
                 .toList();
     }
 }

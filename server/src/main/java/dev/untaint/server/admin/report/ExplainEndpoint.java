@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.report;
 
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.explain.CauseChain;
 import dev.untaint.core.report.explain.LinkSearch;
@@ -73,14 +74,18 @@ public final class ExplainEndpoint {
         if (context.queryParam("request_id") != null && context.queryParamMap().size() > 1) {
             throw ApiException.createInvalid("give either request_id, or service, key and field");
         }
-        int group = context.queryParam("request_id") != null
-                ? 0
-                : services.getOwner(Parameters.require(context, "service"), Parameters.require(context, "key"))
-                        .group();
+        findChainGroup(context, services.getTopology()); // Refuses invalid parameters before the closure is requested.
         ReportEndpoints.requireClosure(services.leaders(), repairId);
         String target = "/v1/repairs/" + repairId + "/explain?"
                 + Parameters.copy(context, List.of("request_id", "service", "key", "field"));
-        CauseChain chain = services.groups().get(group, target, CauseChain.class, LeaderClient.LONG_TIMEOUT);
+        CauseChain chain = services.routing()
+                .callInCommonLayout(topology -> services.groups()
+                        .get(
+                                topology,
+                                findChainGroup(context, topology),
+                                target,
+                                CauseChain.class,
+                                LeaderClient.LONG_TIMEOUT));
         Map<String, ObjectNode> requests = lookups.describeRequests(
                 chain.requestIds().stream().map(Ids::formatRequestId).toList(), false);
         List<Candidate> candidates = new ArrayList<>();
@@ -101,6 +106,14 @@ public final class ExplainEndpoint {
             }
         }
         Json.respond(context, new Explanation(Json.formatRequestId(chain.nextRequestId()), links));
+    }
+
+    private static int findChainGroup(Context context, Topology topology) {
+        return context.queryParam("request_id") != null
+                ? 0
+                : AdminServices.getOwner(
+                                topology, Parameters.require(context, "service"), Parameters.require(context, "key"))
+                        .group();
     }
 
     /** Returns null if the records are missing, or if they do not decide between two fields. */

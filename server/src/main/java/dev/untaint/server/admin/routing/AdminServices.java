@@ -52,8 +52,8 @@ public record AdminServices(
     }
 
     /** Returns the shard that owns {@code key}, or throws 400 if {@code service} is unknown. */
-    public ShardInfo getOwner(String service, String key) {
-        ShardInfo owner = getTopology().findOwner(service, key);
+    public static ShardInfo getOwner(Topology topology, String service, String key) {
+        ShardInfo owner = topology.findOwner(service, key);
         if (owner == null) {
             throw ApiException.createInvalid("service " + service + " does not exist");
         }
@@ -63,7 +63,7 @@ public record AdminServices(
     /** Throws 400 if {@code service} is given and unknown. */
     public void checkService(@Nullable String service) {
         if (service != null) {
-            getOwner(service, "");
+            getOwner(getTopology(), service, "");
         }
     }
 }

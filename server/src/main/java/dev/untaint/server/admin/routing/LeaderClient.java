@@ -37,6 +37,9 @@ public final class LeaderClient implements AutoCloseable {
     /** Until the first byte of a list, or for a call that waits for the log. */
     public static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
 
+    /** A leader with another layout version than this header's responds with 412. */
+    static final String LAYOUT_VERSION_HEADER = "Untaint-Layout-Version";
+
     private static final String FORWARDED_HEADER = "Untaint-Forwarded";
 
     private final HttpClient http;
@@ -67,7 +70,7 @@ public final class LeaderClient implements AutoCloseable {
     public void forward(Context context, int group, Duration timeout) throws IOException {
         String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
         HttpResponse<InputStream> response = send(
-                Objects.requireNonNull(context.header(Header.AUTHORIZATION)),
+                Map.of(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION))),
                 group,
                 context.method().name(),
                 target,
@@ -95,13 +98,43 @@ public final class LeaderClient implements AutoCloseable {
     InputStream callAs(
             String authorization, int group, String method, String target, @Nullable Object request, Duration timeout)
             throws IOException {
+        return callWithHeaders(Map.of(Header.AUTHORIZATION, authorization), group, method, target, request, timeout);
+    }
+
+    /**
+     * Makes a GET, or with a {@code request} a POST, on a log group.
+     *
+     * @throws LayoutMismatchException if the group's layout version is not {@code layoutVersion}
+     */
+    InputStream callInLayout(int layoutVersion, int group, String target, @Nullable Object request, Duration timeout)
+            throws IOException {
+        return callWithHeaders(
+                Map.of(Header.AUTHORIZATION, rootAuthorization, LAYOUT_VERSION_HEADER, Integer.toString(layoutVersion)),
+                group,
+                request == null ? "GET" : "POST",
+                target,
+                request,
+                timeout);
+    }
+
+    private InputStream callWithHeaders(
+            Map<String, String> headers,
+            int group,
+            String method,
+            String target,
+            @Nullable Object request,
+            Duration timeout)
+            throws IOException {
         byte[] encoded = request == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(request);
-        HttpResponse<InputStream> response = send(authorization, group, method, target, encoded, timeout);
+        HttpResponse<InputStream> response = send(headers, group, method, target, encoded, timeout);
         if (response.statusCode() == HttpStatus.OK.getCode()) {
             return response.body();
         }
         try (InputStream body = response.body()) {
             var error = Json.MAPPER.readTree(body);
+            if (response.statusCode() == HttpStatus.PRECONDITION_FAILED.getCode()) {
+                throw new LayoutMismatchException(error.path("message").asString());
+            }
             throw new ApiException(
                     HttpStatus.forStatus(response.statusCode()),
                     error.path("error").asString(),
@@ -110,20 +143,19 @@ public final class LeaderClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(
-            String authorization, int group, String method, String target, byte[] body, Duration timeout) {
+            Map<String, String> headers, int group, String method, String target, byte[] body, Duration timeout) {
         List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
         int first = leaderReplicas.getOrDefault(group, 0);
         List<String> failures = new ArrayList<>();
         for (int count = 0; count < replicas.size(); count++) {
             LogNodeConfig node = replicas.get((first + count) % replicas.size());
-            HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
+            HttpRequest.Builder request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
                     .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-                    .header(Header.AUTHORIZATION, authorization)
                     .header(FORWARDED_HEADER, "true")
-                    .timeout(timeout)
-                    .build();
+                    .timeout(timeout);
+            headers.forEach(request::header);
             try {
-                HttpResponse<InputStream> response = http.send(request, _ -> createBodySubscriber(node));
+                HttpResponse<InputStream> response = http.send(request.build(), _ -> createBodySubscriber(node));
                 if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
                     leaderReplicas.put(group, node.replica());
                     return response;

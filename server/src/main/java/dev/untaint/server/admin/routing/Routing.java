@@ -2,14 +2,18 @@ package dev.untaint.server.admin.routing;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.group.LogGroup;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,6 +32,13 @@ public final class Routing {
         ListWriter create(Context context) throws Exception;
     }
 
+    /** Reads from log groups that must have the layout {@code topology}. */
+    public interface LayoutCall<T> {
+        T call(Topology topology) throws IOException, InterruptedException;
+    }
+
+    private static final Duration LAYOUT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration LAYOUT_RETRY_INTERVAL = Duration.ofMillis(20);
     private static final String GROUP_PARAMETER = "group";
     private static final int ZSTD_LEVEL = 1;
 
@@ -61,11 +72,49 @@ public final class Routing {
             }
             int group = parseGroup(text);
             if (group == node.getGroup()) {
-                runOnLeader(context, group, timeout, onGroup);
+                runOnLeader(context, group, timeout, _ -> {
+                    // Versions only increase, so all that the handler reads between the checks has this layout.
+                    requireLayoutVersion(context);
+                    onGroup.handle(context);
+                    requireLayoutVersion(context);
+                });
             } else {
                 leaders.forward(context, group, timeout);
             }
         };
+    }
+
+    private void requireLayoutVersion(Context context) {
+        String expected = context.header(LeaderClient.LAYOUT_VERSION_HEADER);
+        if (expected == null
+                || expected.equals(Integer.toString(node.topology().get().getVersion()))) {
+            return;
+        }
+        int version = local.readGroup(LogGroup::getTopology).getVersion(); // A follower responds with 503.
+        throw new ApiException(
+                HttpStatus.PRECONDITION_FAILED,
+                "layout_mismatch",
+                "log group " + node.getGroup() + " has layout version " + version + ", expected " + expected);
+    }
+
+    /**
+     * Runs {@code call} with this node's layout, and again after each {@link LayoutMismatchException}. Only groups
+     * with equal layout versions hold every stream exactly once. Throws 503 if they do not agree within the timeout.
+     */
+    public <T> T callInCommonLayout(LayoutCall<T> call) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + LAYOUT_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return call.call(node.topology().get());
+            } catch (LayoutMismatchException error) {
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw ApiException.createUnavailable("the layout is changing: " + error.getMessage());
+                }
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+            Thread.sleep(LAYOUT_RETRY_INTERVAL);
+        }
     }
 
     /**
@@ -84,14 +133,22 @@ public final class Routing {
                         writer.write(json);
                     }
                 },
-                context -> {
-                    setListType(context);
-                    for (int group = 0; group < getGroupCount(); group++) {
-                        try (InputStream lines = callGroup(context, group, LeaderClient.LONG_TIMEOUT)) {
-                            lines.transferTo(context.res().getOutputStream());
-                        }
-                    }
-                });
+                context -> callInCommonLayout(topology -> relayGroupLists(context, topology)));
+    }
+
+    private Context relayGroupLists(Context context, Topology topology) throws IOException {
+        if (context.res().isCommitted()) {
+            throw ApiException.createUnavailable("the layout changed while the list was sent");
+        }
+        context.res().resetBuffer();
+        setListType(context);
+        for (int group = 0; group < topology.getGroupCount(); group++) {
+            try (InputStream lines = leaders.callInLayout(
+                    topology.getVersion(), group, getGroupTarget(context, group), null, LeaderClient.LONG_TIMEOUT)) {
+                lines.transferTo(context.res().getOutputStream());
+            }
+        }
+        return context;
     }
 
     /** Returns the body for JSON Lines. Closing it leaves the response open, so that a failure can still abort it. */
@@ -113,8 +170,11 @@ public final class Routing {
 
     /** Makes the call of {@code context} on one group, without its body. */
     public InputStream callGroup(Context context, int group, Duration timeout) throws IOException {
-        String query = context.queryString() == null ? "" : "&" + context.queryString();
-        return leaders.call(group, context.method().name(), addGroup(context.path(), group) + query, null, timeout);
+        return leaders.call(group, context.method().name(), getGroupTarget(context, group), null, timeout);
+    }
+
+    private static String getGroupTarget(Context context, int group) {
+        return addGroup(context.path(), group) + (context.queryString() == null ? "" : "&" + context.queryString());
     }
 
     /** Returns {@code target} with the parameter that makes it a call on one group. */

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.search;
 
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -9,6 +10,7 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -44,7 +46,7 @@ public final class KnownPrincipals {
 
     /** Returns why {@code principal} may not be the name that was meant. */
     public Optional<String> findProblem(String principal) throws InterruptedException {
-        Answer answer = Collections.min(services.groups().callAll(group -> askGroup(group, principal)));
+        Answer answer = askGroups(principal);
         String subject = "the principal \"" + principal + "\" has no command in ";
         return switch (answer) {
             case FOUND -> Optional.empty();
@@ -60,10 +62,20 @@ public final class KnownPrincipals {
         return SURROUNDING_SPACE.matcher(principal).find() ? ", and its name starts or ends with white space" : "";
     }
 
-    private Answer askGroup(int group, String principal) {
+    private Answer askGroups(String principal) throws InterruptedException {
+        try {
+            return services.routing()
+                    .callInCommonLayout(topology -> Collections.min(
+                            GroupCalls.callAll(topology, group -> askGroup(topology, group, principal))));
+        } catch (ApiException _) {
+            return Answer.UNAVAILABLE; // A handover that does not end must not prevent a containment.
+        }
+    }
+
+    private Answer askGroup(Topology topology, int group, String principal) {
         String target = PATH + "?principal=" + URLEncoder.encode(principal, StandardCharsets.UTF_8);
         try {
-            return services.groups().get(group, target, Boolean.class, LeaderClient.SHORT_TIMEOUT)
+            return services.groups().get(topology, group, target, Boolean.class, LeaderClient.SHORT_TIMEOUT)
                     ? Answer.FOUND
                     : Answer.NOT_FOUND;
         } catch (IOException | ApiException _) {

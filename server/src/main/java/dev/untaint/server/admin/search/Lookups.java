@@ -44,9 +44,9 @@ public record Lookups(GroupCalls groups) implements RequestSource {
     @Override
     public long findCoveredFromMillis(long retainedFromMillis) throws InterruptedException {
         String target = LookupEndpoints.COVERED_FROM_PATH + "?time_millis=" + retainedFromMillis;
-        return Collections.max(groups.callAll(group -> {
+        return Collections.max(groups.callAllInAnyLayout(group -> {
             try {
-                return groups.get(group, target, Long.class, LeaderClient.SHORT_TIMEOUT);
+                return groups.getInAnyLayout(group, target, Long.class, LeaderClient.SHORT_TIMEOUT);
             } catch (IOException | ApiException _) {
                 return retainedFromMillis;
             }

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.search;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.GroupHistory;
@@ -17,10 +18,13 @@ import dev.untaint.server.admin.format.SelectorJson;
 import dev.untaint.server.admin.format.StepPage;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.GroupCalls;
+import dev.untaint.server.admin.routing.LayoutMismatchException;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.Routing;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -30,6 +34,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -60,6 +66,8 @@ public final class SearchEndpoints {
     /** In a cursor, which has one offset for each group: the group has no more matches. */
     private static final String END = "end";
 
+    private static final Pattern CURSOR = Pattern.compile("(\\d{1,9})-(.+)");
+
     /** Orders the steps of a request by call, so that a call follows its caller, and then as they ran. */
     private static final Comparator<JsonNode> CALL_ORDER = Comparator.<JsonNode, int[]>comparing(
                     SearchEndpoints::parseCallPath, Arrays::compare)
@@ -70,6 +78,11 @@ public final class SearchEndpoints {
 
     /** {@code nextOffset} is null at the end of the search. */
     private record GroupPage(List<Match> matches, @Nullable Long nextOffset) {}
+
+    private interface LayoutPageSource {
+        Lists.Page readPage(Topology topology, @Nullable String cursor, int limit)
+                throws IOException, InterruptedException;
+    }
 
     private final AdminServices services;
     private final GroupCalls groups;
@@ -131,23 +144,60 @@ public final class SearchEndpoints {
     private void listRequests(Context context) throws Exception {
         services.checkService(context.queryParam("service"));
         String target = REQUESTS_PATH + "?" + Parameters.copy(context, REQUEST_FILTERS);
-        Lists.respond(context, REQUEST_COLUMNS, (cursor, limit) -> searchCluster(target, cursor, limit));
+        respondWithPages(
+                context, REQUEST_COLUMNS, (topology, cursor, limit) -> searchCluster(topology, target, cursor, limit));
     }
 
-    private Lists.Page searchCluster(String target, @Nullable String cursor, int limit) throws InterruptedException {
+    /** Prefixes each cursor of {@code source} with the layout version, since a move gives records new offsets. */
+    private void respondWithPages(Context context, List<String> columns, LayoutPageSource source) throws Exception {
+        Lists.respond(
+                context,
+                columns,
+                (cursor, limit) -> services.routing().callInCommonLayout(topology -> {
+                    Lists.Page page = source.readPage(
+                            topology, cursor == null ? null : removeLayoutVersion(cursor, topology), limit);
+                    return new Lists.Page(
+                            page.items(),
+                            page.nextCursor() == null ? null : topology.getVersion() + "-" + page.nextCursor(),
+                            null);
+                }));
+    }
+
+    private static String removeLayoutVersion(String cursor, Topology topology) {
+        Matcher parts = CURSOR.matcher(cursor);
+        if (!parts.matches()) {
+            throw ApiException.createInvalid("cursor is invalid: " + cursor);
+        }
+        int version = Integer.parseInt(parts.group(1));
+        if (version > topology.getVersion()) {
+            throw new LayoutMismatchException(
+                    "this node has layout version " + topology.getVersion() + ", and the cursor has " + version);
+        }
+        if (version < topology.getVersion()) {
+            throw new ApiException(
+                    HttpStatus.CONFLICT, "stale_cursor", "the layout has changed; start at the first page");
+        }
+        return parts.group(2);
+    }
+
+    private Lists.Page searchCluster(Topology topology, String target, @Nullable String cursor, int limit)
+            throws InterruptedException {
         List<String> offsets = new ArrayList<>(
-                cursor == null ? Collections.nCopies(groups.getGroupCount(), "0") : List.of(cursor.split("\\.")));
-        if (offsets.size() != groups.getGroupCount()
+                cursor == null ? Collections.nCopies(topology.getGroupCount(), "0") : List.of(cursor.split("\\.")));
+        if (offsets.size() != topology.getGroupCount()
                 || !offsets.stream().allMatch(offset -> offset.matches("\\d+|" + END))) {
             throw ApiException.createInvalid("cursor is invalid: " + cursor);
         }
-        List<GroupPage> results = groups.callAll(group -> offsets.get(group).equals(END)
-                ? new GroupPage(List.of(), null)
-                : groups.get(
-                        group,
-                        target + "&limit=" + limit + "&cursor=" + offsets.get(group),
-                        GroupPage.class,
-                        LeaderClient.LONG_TIMEOUT));
+        List<GroupPage> results = GroupCalls.callAll(
+                topology,
+                group -> offsets.get(group).equals(END)
+                        ? new GroupPage(List.of(), null)
+                        : groups.get(
+                                topology,
+                                group,
+                                target + "&limit=" + limit + "&cursor=" + offsets.get(group),
+                                GroupPage.class,
+                                LeaderClient.LONG_TIMEOUT));
         List<ObjectNode> rows = takeOldest(results, limit);
         for (int group = 0; group < results.size(); group++) {
             GroupPage result = results.get(group);
@@ -213,11 +263,14 @@ public final class SearchEndpoints {
     }
 
     private void listKeyHistory(Context context) throws Exception {
-        ShardInfo owner = services.getOwner(Parameters.require(context, "service"), Parameters.require(context, "key"));
+        String service = Parameters.require(context, "service");
+        String key = Parameters.require(context, "key");
         String target = KEY_HISTORY_PATH + "?" + Parameters.copy(context, KEY_FILTERS) + "&limit=";
-        Lists.respond(context, STEP_COLUMNS, (cursor, limit) -> {
+        respondWithPages(context, STEP_COLUMNS, (topology, cursor, limit) -> {
+            ShardInfo owner = AdminServices.getOwner(topology, service, key);
             String position = cursor == null ? "" : "&cursor=" + Parameters.parseCount("cursor", cursor);
-            return groups.get(owner.group(), target + limit + position, Lists.Page.class, LeaderClient.LONG_TIMEOUT);
+            return groups.get(
+                    topology, owner.group(), target + limit + position, Lists.Page.class, LeaderClient.LONG_TIMEOUT);
         });
     }
 
