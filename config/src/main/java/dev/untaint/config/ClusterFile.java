@@ -106,7 +106,13 @@ public record ClusterFile(
 
     /** Returns what two nodes must have in common to talk to each other. */
     public String describeIdentity() {
-        return clusterId + settings.describeFixedSettings();
+        return clusterId + describeFixedProperties();
+    }
+
+    /** Returns a suffix for handshakes, with what never changes. Each initial layout maps keys to other shards. */
+    public String describeFixedProperties() {
+        return settings.describeFixedSettings() + ", initial layout "
+                + Long.toHexString(toTopology().getInitialDigest());
     }
 
     public String readAdminToken() {

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Reloads the cluster file when it changes, which is how the new address of a replaced machine reaches its peers.
  *
  * <p>One virtual thread polls the file's attributes and calls the listener. Polling needs no inotify instance, of
- * which Linux allows 128 per user by default. An invalid file, or one with another {@code cluster_id} or
- * {@code tracking_enabled}, is logged and ignored.
+ * which Linux allows 128 per user by default. An invalid file, or one with another {@code cluster_id},
+ * {@code tracking_enabled} or initial layout, is logged and ignored.
  */
 public final class ClusterFileWatcher implements AutoCloseable {
     public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -79,6 +79,9 @@ public final class ClusterFileWatcher implements AutoCloseable {
                     next.settings().trackingEnabled() == current.settings().trackingEnabled(),
                     "tracking_enabled changed to %s",
                     next.settings().trackingEnabled());
+            require(
+                    next.toTopology().getInitialDigest() == current.toTopology().getInitialDigest(),
+                    "the initial layout changed; a node that came later must be listed in added_nodes");
             if (!next.equals(current)) {
                 current = next;
                 LOG.info("Reloaded {}", file);

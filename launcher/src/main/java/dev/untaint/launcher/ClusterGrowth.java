@@ -60,9 +60,11 @@ public final class ClusterGrowth implements AutoCloseable {
             throws InterruptedException {
         ClusterFile file = directory.readClusterFile();
         Layout layout = admin.getLayout();
-        List<ServiceNodeConfig> nodes = file.getServiceNodes();
-        int index = (int)
-                nodes.stream().filter(node -> node.service().equals(service)).count();
+        int index = listNodes(service).size();
+        require(
+                layout.shards().stream().filter(shard -> shard.service().equals(service)).count() <= index,
+                "the cluster file lacks shards of service %s; use a copy that has them all",
+                service);
         require(index > 0, "the cluster has no service named %s", service);
         int selectedGroup = group != null ? group : layout.findLeastUsedGroup();
         require(
@@ -70,7 +72,7 @@ public final class ClusterGrowth implements AutoCloseable {
                 "log group %d has not been added",
                 selectedGroup);
         ServiceNodeConfig node = NodeAllocator.continueFile(file, basePort)
-                .createServiceNode(new ShardInfo(nodes.getLast().shardId() + 1, service, index, selectedGroup), host);
+                .createServiceNode(new ShardInfo(getNextShardId(file, layout), service, index, selectedGroup), host);
         writeNodes(file, List.of(node));
         return node;
     }
@@ -98,12 +100,7 @@ public final class ClusterGrowth implements AutoCloseable {
                 file.application(),
                 service,
                 file.applicationSettings());
-        int firstId = 1
-                + IntStream.concat(
-                                layout.shards().stream().mapToInt(Layout.Shard::shardId),
-                                file.getServiceNodes().stream().mapToInt(ServiceNodeConfig::shardId))
-                        .max()
-                        .orElse(-1);
+        int firstId = getNextShardId(file, layout);
         int firstGroup = layout.findLeastUsedGroup();
         NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
         return writeNodes(
@@ -114,6 +111,16 @@ public final class ClusterGrowth implements AutoCloseable {
                                         firstId + index, service, index, (firstGroup + index) % layout.logGroups()),
                                 hosts.get(index % hosts.size())))
                         .toList());
+    }
+
+    /** A copy of the file may lack added services, and the layout lacks the nodes that have yet to be added. */
+    private static int getNextShardId(ClusterFile file, Layout layout) {
+        return 1
+                + IntStream.concat(
+                                layout.shards().stream().mapToInt(Layout.Shard::shardId),
+                                file.getServiceNodes().stream().mapToInt(ServiceNodeConfig::shardId))
+                        .max()
+                        .orElse(-1);
     }
 
     /** Returns the layout once it has {@code service}, and all shards serve. It reinstates a retired one. */

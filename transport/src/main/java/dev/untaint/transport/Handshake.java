@@ -1,5 +1,6 @@
 package dev.untaint.transport;
 
+import org.jspecify.annotations.Nullable;
 import dev.untaint.core.cluster.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -9,18 +10,28 @@ import java.nio.charset.StandardCharsets;
  * The payload of a connection's first frame.
  *
  * <pre>
- * | versions: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | cluster id: UTF-8 |
+ * | versions: int32 | sender: int32 | receiver: int32 | incarnation: int64 | sequence: int64 | identity: UTF-8 |
  * </pre>
  *
  * <p>{@link ProtocolVersions} encodes the versions. The layout of this frame is the same in all of them.
  *
+ * @param identity see {@link #createIdentity}
  * @param incarnation random per process
  * @param sequence increases with each handshake of that process, so that a delayed one can be recognised
  */
-record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long incarnation, long sequence) {
+record Handshake(String identity, int senderNodeId, int receiverNodeId, long incarnation, long sequence) {
 
     static final int MAX_BYTES = 1_024;
     private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+
+    /**
+     * Returns the text that the sender's configuration and the receiver's must both give for the sender.
+     *
+     * @param service null for a log node
+     */
+    static String createIdentity(String clusterIdentity, @Nullable String service) {
+        return service == null ? clusterIdentity : clusterIdentity + ", service " + service;
+    }
 
     static Handshake decode(ByteBuf payload) {
         if (payload.readableBytes() < FIXED_BYTES) {
@@ -36,20 +47,20 @@ record Handshake(String clusterId, int senderNodeId, int receiverNodeId, long in
         int receiverNodeId = payload.readInt();
         long incarnation = payload.readLong();
         long sequence = payload.readLong();
-        String clusterId = payload.toString(StandardCharsets.UTF_8);
-        return new Handshake(clusterId, senderNodeId, receiverNodeId, incarnation, sequence);
+        String identity = payload.toString(StandardCharsets.UTF_8);
+        return new Handshake(identity, senderNodeId, receiverNodeId, incarnation, sequence);
     }
 
     ByteBuf toFrame() {
-        byte[] clusterIdBytes = clusterId.getBytes(StandardCharsets.UTF_8);
+        byte[] identityBytes = identity.getBytes(StandardCharsets.UTF_8);
         return FrameType.HANDSHAKE
-                .writeHeader(Unpooled.buffer(), FIXED_BYTES + clusterIdBytes.length)
+                .writeHeader(Unpooled.buffer(), FIXED_BYTES + identityBytes.length)
                 .writeInt(ProtocolVersions.SUPPORTED.encode())
                 .writeInt(senderNodeId)
                 .writeInt(receiverNodeId)
                 .writeLong(incarnation)
                 .writeLong(sequence)
-                .writeBytes(clusterIdBytes);
+                .writeBytes(identityBytes);
     }
 
     boolean precedes(Handshake other) {

@@ -1,5 +1,6 @@
 package dev.untaint.transport;
 
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
@@ -48,6 +49,7 @@ public final class Transport implements Network, AutoCloseable {
     private final NodeEventLoop loop;
     private final Supplier<ClusterFile> clusterFile;
     private final NodeDirectory directory;
+    private final String clusterIdentity;
     private final int nodeId;
     private final TransportOptions options;
     private final long incarnation = ThreadLocalRandom.current().nextLong();
@@ -72,6 +74,7 @@ public final class Transport implements Network, AutoCloseable {
         this.options = options;
         directory = new NodeDirectory(clusterFile);
         this.clusterFile = directory::getClusterFile;
+        clusterIdentity = clusterFile.get().describeIdentity();
         connections = new ConnectionTable(options.connectionLimits());
     }
 
@@ -189,16 +192,18 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     Handshake createHandshake(int receiverNodeId) {
+        // The file's entry, since the directory may have another process under this id.
+        String service =
+                clusterFile.get().getNode(nodeId) instanceof ServiceProcessConfig process ? process.service() : null;
         return new Handshake(
-                clusterFile.get().describeIdentity(), nodeId, receiverNodeId, incarnation, ++handshakeCount);
+                Handshake.createIdentity(clusterIdentity, service), nodeId, receiverNodeId, incarnation, ++handshakeCount);
     }
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
     Peer authenticate(Handshake handshake, Channel channel) {
-        ClusterFile cluster = clusterFile.get();
-        if (!handshake.clusterId().equals(cluster.describeIdentity())) {
-            throw new ProtocolViolationException(
-                    "the peer has another cluster_id or tracking_enabled; this node has " + cluster.describeIdentity());
+        if (!handshake.identity().startsWith(clusterIdentity)) {
+            throw new ProtocolViolationException("the peer has another cluster_id or tracking_enabled, or another initial"
+                    + " layout, as when added_nodes lacks a node; this node has " + clusterIdentity);
         }
         if (handshake.receiverNodeId() != nodeId || handshake.senderNodeId() == nodeId) {
             throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"
@@ -207,6 +212,11 @@ public final class Transport implements Network, AutoCloseable {
         List<String> senderNames = directory.listPossibleNames(handshake.senderNodeId());
         if (security != null) {
             security.verifyIdentity(channel, senderNames);
+        }
+        String service = directory.getEntry(handshake.senderNodeId()).service();
+        if (!handshake.identity().equals(Handshake.createIdentity(clusterIdentity, service))) {
+            throw new ProtocolViolationException("the peer is of another service than %s, whose id %d it uses"
+                    .formatted(senderNames.getFirst(), handshake.senderNodeId()));
         }
         return getPeer(handshake.senderNodeId());
     }

@@ -72,11 +72,11 @@ class ConnectionLifecycleTest extends TransportTestBase {
         int port = cluster.getNode(1).port();
         try (Socket first = new Socket(LOOPBACK, port);
                 Socket second = new Socket(LOOPBACK, port)) {
-            writeFrame(first, new Handshake("cluster-a", 2, 1, 7, 1).toFrame());
+            writeFrame(first, new Handshake(createIdentity(), 2, 1, 7, 1).toFrame());
             assertThat(readFrameType(first)).isEqualTo(FrameType.HANDSHAKE);
             assertThat(readFrameType(first)).isEqualTo(FrameType.GOODBYE);
 
-            writeFrame(second, new Handshake("cluster-a", 2, 1, 7, 2).toFrame());
+            writeFrame(second, new Handshake(createIdentity(), 2, 1, 7, 2).toFrame());
             await().during(Duration.ofMillis(200))
                     .until(() -> second.getInputStream().available() == 0);
             byte[] message = Message.CODEC.encode(new Fetch(5, 0, new byte[0]));
@@ -99,12 +99,12 @@ class ConnectionLifecycleTest extends TransportTestBase {
         int port = cluster.getNode(1).port();
         try (Socket stale = new Socket(LOOPBACK, port);
                 Socket newer = new Socket(LOOPBACK, port)) {
-            writeFrame(newer, new Handshake("cluster-a", 2, 1, 7, 2).toFrame());
+            writeFrame(newer, new Handshake(createIdentity(), 2, 1, 7, 2).toFrame());
             assertThat(readFrameType(newer)).isEqualTo(FrameType.HANDSHAKE);
             writeFrame(newer, FrameType.GOODBYE.writeHeader(Unpooled.buffer(), 0));
             assertThat(readFrameType(newer)).isEqualTo(FrameType.GOODBYE);
 
-            writeFrame(stale, new Handshake("cluster-a", 2, 1, 7, 1).toFrame());
+            writeFrame(stale, new Handshake(createIdentity(), 2, 1, 7, 1).toFrame());
 
             stale.setSoTimeout(10_000);
             assertThat(stale.getInputStream().readAllBytes()).isEmpty();

@@ -1,5 +1,9 @@
 package dev.untaint.transport;
 
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ClusterFile;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -103,8 +107,36 @@ class TransportTest extends TransportTestBase {
 
     @Test
     void refusesNodeOfAnotherCluster() {
+        assertRefused(createCluster("cluster-b", ports), 0);
+    }
+
+    @Test
+    void refusesNodeWithAnotherInitialLayout() {
+        assertRefused(replaceLastShard("s", PEER_COUNT - 1), 0);
+    }
+
+    @Test
+    void refusesNodeThatUsesTheIdOfAnotherService() {
+        cluster = replaceLastShard("added", 0);
+
+        assertRefused(replaceLastShard("s", PEER_COUNT - 1), PEER_COUNT - 1);
+    }
+
+    private ClusterFile replaceLastShard(String service, int index) {
+        ServiceNodeConfig last = cluster.getServiceNodes().getLast();
+        List<NodeConfig> nodes = new ArrayList<>(cluster.nodes());
+        nodes.set(
+                nodes.indexOf(last),
+                new ServiceNodeConfig(
+                        "last", service, index, last.shardId(), 0, last.host(), last.port(), last.httpUrl(),
+                        last.dataDirectory(), last.pidFile()));
+        return new ClusterFile(
+                cluster.clusterId(), "test", Map.of(), cluster.settings(), cluster.adminTokenFile(), nodes, List.of("last"));
+    }
+
+    private void assertRefused(ClusterFile senderFile, int senderNodeId) {
         TestNode receiver = startNode(1, TransportOptions.DEFAULT);
-        TestNode foreigner = new TestNode(() -> createCluster("cluster-b", ports), 0, TransportOptions.DEFAULT);
+        TestNode foreigner = new TestNode(() -> senderFile, senderNodeId, TransportOptions.DEFAULT);
         startedNodes.add(foreigner);
 
         foreigner.send(1, 1, 0);
@@ -122,7 +154,7 @@ class TransportTest extends TransportTestBase {
             random.nextBytes(payload);
             try (Socket socket = new Socket(LOOPBACK, cluster.getNode(1).port())) {
                 ByteBuf input =
-                        round % 2 == 0 ? Unpooled.buffer() : new Handshake("cluster-a", 2, 1, round, 1).toFrame();
+                        round % 2 == 0 ? Unpooled.buffer() : new Handshake(createIdentity(), 2, 1, round, 1).toFrame();
                 input.writeInt(payload.length).writeByte(random.nextInt(6)).writeBytes(payload);
                 input.writeInt(Integer.MAX_VALUE).writeByte(1);
                 socket.setSoTimeout(10_000);

@@ -36,6 +36,10 @@ abstract class TransportTestBase {
         return node;
     }
 
+    String createIdentity() {
+        return Handshake.createIdentity(cluster.describeIdentity(), "s");
+    }
+
     static ClusterFile createCluster(String clusterId, int[] ports) {
         return createCluster(clusterId, ports, Settings.DEFAULTS);
     }

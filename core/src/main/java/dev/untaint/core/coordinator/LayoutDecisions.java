@@ -114,7 +114,14 @@ final class LayoutDecisions {
                         && move.shardId() == shardId;
                 yield shard != null && shard.group() == group && !leaving;
             }
-            case SplitShard split -> topology.findShard(split.shardId()) != null;
+            case SplitShard split -> {
+                ShardInfo shard = topology.findShard(split.shardId());
+                ShardInfo source = topology.findShard(split.sourceShardId());
+                yield shard != null
+                        && source != null
+                        && shard.service().equals(source.service())
+                        && shard.index() == split.index();
+            }
             case LayoutChange.AddService added -> topology.getChanges().contains(added);
             case LayoutChange.SetRetired(String service, boolean retired) ->
                 topology.hasService(service) && topology.isRetired(service) == retired;
@@ -154,6 +161,10 @@ final class LayoutDecisions {
     }
 
     private String findSplitProblem(SplitShard split) {
+        ShardInfo holder = topology.findShard(split.shardId());
+        if (holder != null) {
+            return "shard_id " + split.shardId() + " belongs to " + holder.getName();
+        }
         if (topology.findShard(split.sourceShardId()) == null || !topology.isWithinRange(split)) {
             return "shard_id " + split.sourceShardId() + " has no range of keys around hash " + split.firstHash();
         }

@@ -58,6 +58,15 @@ class LayoutDecisionsTest {
         assertThat(submitChange(initial.createSplit(0, shard))).isInstanceOf(CommandResult.Accepted.class);
     }
 
+    @Test
+    void refusesASplitThatUsesTheIdOfAnotherService() {
+        submitChange(new LayoutChange.AddService("added", List.of(new ShardInfo(2, "added", 0, 0))));
+        layout.apply(new MetadataCommand.FinishLayoutChange(layout.getState().sequence()), false);
+
+        assertThat(submitChange(initial.createSplit(0, new ShardInfo(2, "s", 2, 0))))
+                .isEqualTo(new CommandResult.Conflict("shard_id 2 belongs to added-0"));
+    }
+
     private CommandResult submitChange(LayoutChange change) {
         return layout.apply(new MetadataCommand.ChangeLayout(change), false);
     }

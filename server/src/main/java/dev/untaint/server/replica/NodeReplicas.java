@@ -168,7 +168,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 name,
                 RaftReplica.start(
                         options.withPeerChecks(
-                                createPeerTls(), clusterFile.settings().describeFixedSettings(), spareNames),
+                                createPeerTls(), clusterFile.describeFixedProperties(), spareNames),
                         host.getLoop(),
                         factory),
                 port));

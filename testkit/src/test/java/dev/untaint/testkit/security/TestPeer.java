@@ -1,5 +1,6 @@
 package dev.untaint.testkit.security;
 
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
@@ -35,17 +36,20 @@ final class TestPeer implements AutoCloseable {
         NodeConfig receiver = cluster.getNode(receiverName);
         socket = openSocket(tls, receiver.host(), receiver.port());
         input = new DataInputStream(socket.getInputStream());
-        byte[] clusterId = cluster.clusterId().getBytes(StandardCharsets.UTF_8);
+        String service = cluster.getNode(senderName) instanceof ServiceProcessConfig process
+                ? ", service " + process.service()
+                : "";
+        byte[] identity = (cluster.describeIdentity() + service).getBytes(StandardCharsets.UTF_8);
         try {
             writeFrame(
                     HANDSHAKE,
-                    ByteBuffer.allocate(28 + clusterId.length)
+                    ByteBuffer.allocate(28 + identity.length)
                             .putInt(PROTOCOL_VERSION)
                             .putInt(cluster.getNode(senderName).getNodeId())
                             .putInt(receiver.getNodeId())
                             .putLong(System.nanoTime())
                             .putLong(1)
-                            .put(clusterId)
+                            .put(identity)
                             .array());
             readFrame(HANDSHAKE);
         } catch (IOException e) {
