@@ -61,7 +61,7 @@ public final class EmbeddedShard implements AutoCloseable {
                 handler.name(),
                 CallRequest.checkPrincipal(caller.principal()),
                 CallRequest.parseTraceId(caller.traceparent()),
-                StoredJson.encode(input, handler.inputType()),
+                StoredJson.encodeVerified(input, handler.inputType()),
                 caller.idempotencyKey());
         CallResponse response;
         try {

@@ -9,6 +9,7 @@ import dev.untaint.api.Application;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
+import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.client.CallResponse;
@@ -19,11 +20,15 @@ import dev.untaint.runtime.Caller;
 import dev.untaint.runtime.EmbeddedShard;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,6 +42,8 @@ class ResumedRequestsTest {
     private static final CommandRef<Long, Long> PAY = CommandRef.of("orders", "pay", Long.class, Long.class);
     private static final CommandRef<Boolean, Void> PLACE = CommandRef.of("orders", "place", Boolean.class);
     private static final CommandRef<Boolean, Void> SETTLE = CommandRef.of("orders", "settle", Boolean.class);
+    private static final CommandRef<Void, Void> START_REVIEW = CommandRef.of("orders", "start_review", Void.class);
+    private static final CommandRef<Void, Void> REVIEW = CommandRef.of("orders", "review", Void.class);
     private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("orders", "get_balance", Long.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Map<String, Integer> HTTP_CALL_COUNTS = new ConcurrentHashMap<>();
@@ -48,6 +55,8 @@ class ResumedRequestsTest {
     private static EmbeddedShard ledger;
 
     public record Receipt(long balance) {}
+
+    public record Ranking(Set<Integer> digits) {}
 
     private record Shop() implements Application {
         private static final QueryRef<Void, Long> PING = QueryRef.of("gate", "ping", Long.class);
@@ -77,8 +86,37 @@ class ResumedRequestsTest {
                                     (context, isData) -> context.send(SETTLE, context.key(), isData, Duration.ZERO),
                                     PUBLIC)
                             .voidCommand(SETTLE, Shop::settle)
+                            .voidCommand(
+                                    START_REVIEW, (context, _) -> context.send(REVIEW, context.key(), null), PUBLIC)
+                            .voidCommand(REVIEW, (context, _) -> review(context))
                             .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
                             .build());
+        }
+
+        /** Leaves a balance of 1 before its call of "gate", and of 7 if it resumes with the same results. */
+        private static void review(CommandContext context) {
+            Map<String, Integer> digits = context.callOverHttp(headers -> {
+                ledger.call(new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER)), CREDIT, "review", 1L);
+                Map<String, Integer> result = new LinkedHashMap<>();
+                result.put("b", 2);
+                result.put("a", 1);
+                return result;
+            });
+            Ranking ranking = context.callOverHttp(headers -> {
+                ledger.call(new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER)), CREDIT, "review", 1L);
+                return new Ranking(new LinkedHashSet<>(List.of(2, 1)));
+            });
+            try {
+                context.callOverHttp(_ -> {
+                    throw new HandlerFailedException("refused");
+                });
+            } catch (HandlerFailedException e) {
+                Stream.concat(digits.values().stream(), ranking.digits.stream())
+                        .forEach(digit -> context.add(Field.int64("digits"), digit));
+                context.set(BALANCE, 1L);
+            }
+            context.call(PING, "gate");
+            context.set(BALANCE, 7L);
         }
 
         /** Ends with a balance of 5 only if the resumed handler has got the same time, randomness and result. */
@@ -137,6 +175,20 @@ class ResumedRequestsTest {
                 .singleElement()
                 .asString()
                 .contains("interrupted", "data=false", "java.lang.StringBuilder");
+    }
+
+    @Test
+    void childResumesWithTheOrderAndTheExceptionsOfItsHttpCalls() throws InterruptedException {
+        cluster.getNodes().stopNode("gate-0");
+        cluster.call("ada", START_REVIEW, "review", null);
+        await().atMost(TIMEOUT).until(() -> cluster.call("ada", GET_BALANCE, "review", null) == 1);
+
+        cluster.getNodes().stopNode("orders-0");
+        cluster.getNodes().startNode("orders-0");
+        cluster.getNodes().startNode("gate-0");
+        cluster.awaitQuiescence();
+
+        assertThat(cluster.call("ada", GET_BALANCE, "review", null)).isEqualTo(7);
     }
 
     @Test

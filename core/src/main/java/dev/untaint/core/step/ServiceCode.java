@@ -24,6 +24,11 @@ public interface ServiceCode extends Operations {
     /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
     Execution createExecution(Invocation invocation);
 
+    /** Applies an operation in a repair. Its step was acknowledged, so no check of the result may refuse it. */
+    default Value reapplyOperation(String name, Value current, Value argument) {
+        return applyOperation(name, current, argument);
+    }
+
     /** Also called from background threads. */
     default boolean hasRules() {
         return false;

@@ -16,25 +16,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** Calls that leave together when a step ends. A sequential call is a group of one. Confined to its handler. */
 final class CallGroup implements ParallelCalls {
     private final HandlerThread thread;
     private final CallMemory.Account memory;
+    private final boolean inChildRequest;
     private List<CallTarget> targets = new ArrayList<>(1);
     private List<PendingCall<?>> pendingCalls = new ArrayList<>(1);
 
-    CallGroup(HandlerThread thread, CallMemory.Account memory) {
+    CallGroup(HandlerThread thread, CallMemory.Account memory, boolean inChildRequest) {
+        this.inChildRequest = inChildRequest;
         this.memory = memory;
         this.thread = thread;
     }
 
-    static <O> O callOne(
-            HandlerThread thread,
-            CallMemory.Account memory,
-            HandlerRef<?, O> handler,
-            String key,
-            @Nullable Object input) {
+    <O> O callOne(HandlerRef<?, O> handler, String key, @Nullable Object input) {
         StepResult call = new StepResult.Call(List.of(createTarget(memory, handler, key, input)));
         CallOutput output = thread.suspend(call).getCallOutputs().getFirst();
         memory.reserve(output.body().length);
@@ -82,7 +80,7 @@ final class CallGroup implements ParallelCalls {
     private static CallTarget createTarget(
             CallMemory.Account memory, HandlerRef<?, ?> handler, String key, @Nullable Object input) {
         Objects.requireNonNull(key, "key must not be null");
-        byte[] json = StoredJson.encode(input, handler.inputType()); // A resumed call must repeat these bytes.
+        byte[] json = StoredJson.encodeVerified(input, handler.inputType()); // A resumed call must repeat these bytes.
         memory.reserve(json.length);
         return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, json);
     }
@@ -95,12 +93,22 @@ final class CallGroup implements ParallelCalls {
 
     /** The output is null if the callee returned null, which the callers' API leaves to the two services. */
     @SuppressWarnings("NullAway")
-    private static <O> O decodeOutput(CallOutput output, HandlerRef<?, O> handler) {
+    private <O> O decodeOutput(CallOutput output, HandlerRef<?, O> handler) {
         checkSuccess(output);
-        return JsonCodec.decode(output.body(), handler.outputType());
+        try {
+            return JsonCodec.decode(output.body(), handler.outputType());
+        } catch (JacksonException e) {
+            if (inChildRequest) {
+                // The callee may have been deployed first. An exception could be caught, or would fail the child.
+                thread.suspend(
+                        new StepResult.Defer("this version cannot parse the output of handler '%s' of service '%s'"
+                                .formatted(handler.name(), handler.service())));
+            }
+            throw e;
+        }
     }
 
-    private static final class PendingCall<O> implements CallResult<O> {
+    private final class PendingCall<O> implements CallResult<O> {
         private final HandlerRef<?, O> handler;
         private @Nullable CallOutput output;
 

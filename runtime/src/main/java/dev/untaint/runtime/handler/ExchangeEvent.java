@@ -1,5 +1,8 @@
 package dev.untaint.runtime.handler;
 
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.InvalidRequestException;
+import dev.untaint.api.UntaintException;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.step.CallTarget;
@@ -24,7 +27,7 @@ public sealed interface ExchangeEvent {
                     ? Object.class
                     : result.getClass();
             try {
-                byte[] json = isData(type) ? JsonCodec.encode(result) : null;
+                byte[] json = isData(type) ? JsonCodec.encodeUnsorted(result) : null;
                 return json != null && Objects.deepEquals(result, JsonCodec.decode(json, type))
                         ? new Returned(type.getName(), json)
                         : new Unrecorded(type.getName());
@@ -42,6 +45,11 @@ public sealed interface ExchangeEvent {
             return JsonCodec.decode(json, type);
         }
 
+        @SuppressWarnings("unchecked")
+        <T> T createCopy(T result) {
+            return (T) Objects.requireNonNull(JsonCodec.decode(json, result.getClass()));
+        }
+
         private static boolean isData(Class<?> type) {
             return type.isRecord()
                     || type.isEnum()
@@ -51,11 +59,32 @@ public sealed interface ExchangeEvent {
         }
     }
 
-    /** The handler gets an {@link dev.untaint.api.UntaintException}. */
+    /** The handler gets an {@link UntaintException}. */
     @Tag(2)
     record Failed(Outcome outcome, String message) implements ExchangeEvent {}
 
     /** The handler gets a result or an exception of the class {@code className}, which cannot be recorded. */
     @Tag(3)
     record Unrecorded(String className) implements ExchangeEvent {}
+
+    /** The handler gets a {@link HandlerFailedException}. */
+    @Tag(4)
+    record HandlerFailed(String message) implements ExchangeEvent {}
+
+    /** The handler gets an {@link InvalidRequestException}. */
+    @Tag(5)
+    record InvalidRequest(String message) implements ExchangeEvent {}
+
+    /** Returns {@link Unrecorded} unless a resumed handler can get an exception of the same class. */
+    static ExchangeEvent createFailure(RuntimeException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return switch (failure) {
+            case HandlerFailedException _ -> new HandlerFailed(message);
+            case InvalidRequestException _ -> new InvalidRequest(message);
+            case UntaintException refusal
+            when refusal.getClass() == UntaintException.class ->
+                new Failed(Outcomes.toOutcome(refusal.code()), message);
+            default -> new Unrecorded(failure.getClass().getName());
+        };
+    }
 }

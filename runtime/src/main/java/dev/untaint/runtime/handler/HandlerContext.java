@@ -12,6 +12,7 @@ import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.UntaintException;
+import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Invocation;
@@ -21,6 +22,8 @@ import dev.untaint.core.step.StepResult;
 import dev.untaint.runtime.json.StoredJson;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +43,9 @@ final class HandlerContext implements CommandContext {
     private final HandlerThread thread;
     private final ContextTickets tickets;
     private final CallMemory.Account memory;
+    /** What the call has read of each JSON field, or has written over that. A blind write has no entry. */
+    private final Map<String, Value> observedValues = new HashMap<>();
+
     private @Nullable RandomGenerator random;
 
     HandlerContext(
@@ -89,13 +95,26 @@ final class HandlerContext implements CommandContext {
         // The read is recorded first, so a call that fails on its size has observed the value.
         Value value = evaluateOp(step -> step.get(field.name()));
         reserveMemory(value, 0);
-        return ValueCodec.decode(field.type(), value, field.name());
+        if (field.type().encoding() == ValueType.Encoding.JSON) {
+            observedValues.put(field.name(), value);
+        }
+        try {
+            return ValueCodec.decode(field.type(), value, field.name());
+        } catch (HandlerFailedException e) {
+            if (isInChildRequest() && ValueCodec.hasUnknownConstant(field.type(), value)) {
+                thread.suspend(
+                        new StepResult.Defer("field '%s' has an enum constant or a subtype that this version lacks"
+                                .formatted(field.name())));
+            }
+            throw e;
+        }
     }
 
     @Override
     public FieldValues getAll() {
         FieldSnapshot snapshot = new FieldSnapshot(evaluateOp(StepContext::getAll));
         snapshot.values().forEach((name, value) -> reserveMemory(value, FIELD_OVERHEAD_BYTES + name.length()));
+        observedValues.putAll(snapshot.values());
         return snapshot;
     }
 
@@ -106,12 +125,18 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> void set(Field<T> field, T value) {
-        runOp(step -> step.put(field.name(), ValueCodec.encodeVerified(field.type(), value)));
+        runOp(step -> {
+            Value encoded = ValueCodec.encodeVerified(field.type(), value);
+            Value merged = observedValues.computeIfPresent(
+                    field.name(), (_, observed) -> ValueCodec.copyUnknownMembers(field.type(), observed, encoded));
+            step.put(field.name(), merged == null ? encoded : merged);
+        });
     }
 
     @Override
     public void delete(Field<?> field) {
         runOp(step -> step.put(field.name(), Value.ABSENT));
+        observedValues.remove(field.name());
     }
 
     @Override
@@ -144,17 +169,17 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <I, O> O call(QueryRef<I, O> handler, String key, I input) {
-        return CallGroup.callOne(thread, memory, handler, key, input);
+        return createCallGroup().callOne(handler, key, input);
     }
 
     @Override
     public <O> O call(QueryRef<Void, O> handler, String key) {
-        return CallGroup.callOne(thread, memory, handler, key, null);
+        return createCallGroup().callOne(handler, key, null);
     }
 
     @Override
     public <I, O> O call(CommandRef<I, O> handler, String key, I input) {
-        return CallGroup.callOne(thread, memory, handler, key, input);
+        return createCallGroup().callOne(handler, key, input);
     }
 
     @Override
@@ -165,12 +190,20 @@ final class HandlerContext implements CommandContext {
     @Override
     public ParallelCalls parallel() {
         thread.getStep();
-        return new CallGroup(thread, memory);
+        return createCallGroup();
     }
 
     @Override
     public void sleep(Duration duration) {
         thread.suspend(new StepResult.Sleep(toMillis(duration)));
+    }
+
+    private CallGroup createCallGroup() {
+        return new CallGroup(thread, memory, isInChildRequest());
+    }
+
+    private boolean isInChildRequest() {
+        return invocation.request().parentId() != Ids.NONE;
     }
 
     private void reserveMemory(Value value, long overheadBytes) {

@@ -3,6 +3,7 @@ package dev.untaint.runtime.handler;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HttpCall;
+import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
@@ -97,7 +98,11 @@ final class HttpExchange<T> {
         if (failure != null) {
             throw failure;
         }
-        return response.resultNow();
+        // The sets of a record may have another order than those of its copy, which a resumed handler gets.
+        T result = response.resultNow();
+        return result instanceof Record && event instanceof ExchangeEvent.Returned returned
+                ? returned.createCopy(result)
+                : result;
     }
 
     /** {@code action} runs on the event loop, unless the event is already recorded. */
@@ -126,6 +131,8 @@ final class HttpExchange<T> {
                 }
                 case ExchangeEvent.Failed(Outcome outcome, String message) ->
                     throw new UntaintException(Outcomes.toErrorCode(outcome), message);
+                case ExchangeEvent.HandlerFailed(String message) -> throw new HandlerFailedException(message);
+                case ExchangeEvent.InvalidRequest(String message) -> throw new InvalidRequestException(message);
                 default -> reason = event.toString();
             }
         } catch (ClassNotFoundException | JacksonException e) {
@@ -201,13 +208,8 @@ final class HttpExchange<T> {
         if (running != null) {
             return new ExchangeEvent.Joined(running.target);
         }
-        return switch (findFailure()) {
-            case null -> resultEvent;
-            case UntaintException failure ->
-                new ExchangeEvent.Failed(Outcomes.toOutcome(failure.code()), String.valueOf(failure.getMessage()));
-            case RuntimeException failure ->
-                new ExchangeEvent.Unrecorded(failure.getClass().getName());
-        };
+        RuntimeException failure = findFailure();
+        return failure == null ? resultEvent : ExchangeEvent.createFailure(failure);
     }
 
     private void awaitEvent(Consumer<CallOutput> next) {

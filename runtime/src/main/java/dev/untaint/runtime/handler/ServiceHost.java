@@ -5,6 +5,7 @@ import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.step.Execution;
@@ -125,7 +126,12 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
-        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument);
+        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument, true);
+    }
+
+    @Override
+    public Value reapplyOperation(String name, Value current, Value argument) {
+        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument, false);
     }
 
     @Override
@@ -169,10 +175,15 @@ public final class ServiceHost implements ServiceCode {
         effects.compensate(effectId, type, payload, onCompletion);
     }
 
-    private static <T, A> Value evaluate(Operation<T, A> operation, Value current, Value argument) {
+    private static <T, A> Value evaluate(
+            Operation<T, A> operation, Value current, Value argument, boolean verifiesResult) {
         T before = ValueCodec.decode(operation.valueType(), current, operation.name());
         A decoded = ValueCodec.decode(operation.argumentType(), argument, operation.name());
-        return ValueCodec.encode(
-                operation.valueType(), operation.body().apply(before, Objects.requireNonNull(decoded)));
+        T after = operation.body().apply(before, Objects.requireNonNull(decoded));
+        ValueType<T> type = operation.valueType();
+        return ValueCodec.copyUnknownMembers(
+                type,
+                current,
+                verifiesResult ? ValueCodec.encodeVerified(type, after) : ValueCodec.encode(type, after));
     }
 }

@@ -7,10 +7,13 @@ import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.runtime.json.StoredJson;
+import dev.untaint.runtime.json.UnknownMembers;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.InvalidTypeIdException;
 
 /** Converts between a service's objects and stored values. Arrays are copied, since the shard caches its own. */
 final class ValueCodec {
@@ -37,6 +40,15 @@ final class ValueCodec {
         };
     }
 
+    /** Returns {@code value} with the members of {@code replacedValue} that this version of {@code type} lacks. */
+    static Value copyUnknownMembers(ValueType<?> type, Value replacedValue, Value value) {
+        return type.encoding() == ValueType.Encoding.JSON
+                        && replacedValue instanceof Value.Bytes(byte[] storedJson)
+                        && value instanceof Value.Bytes(byte[] json)
+                ? new Value.Bytes(UnknownMembers.copy(storedJson, json, type.javaType()))
+                : value;
+    }
+
     /** Returns null for an absent value, and throws {@link HandlerFailedException} for one of another type. */
     static <T> @Nullable T decode(ValueType<T> type, Value value, String name) {
         Object object = switch (value) {
@@ -45,6 +57,20 @@ final class ValueCodec {
             case Value.Bytes(byte[] bytes) -> decodeBytes(type, bytes, name);
         };
         return type.javaType().cast(object);
+    }
+
+    /** Returns whether {@code value} names an enum constant or a subtype that a later version may have. */
+    static boolean hasUnknownConstant(ValueType<?> type, Value value) {
+        try {
+            if (type.encoding() == ValueType.Encoding.JSON && value instanceof Value.Bytes(byte[] json)) {
+                JsonCodec.decode(json, type.javaType());
+            }
+            return false;
+        } catch (JacksonException e) {
+            return (e instanceof InvalidTypeIdException subtype && subtype.getTypeId() != null)
+                    || (e instanceof InvalidFormatException format
+                            && format.getTargetType().isEnum());
+        }
     }
 
     private static Object decodeInteger(ValueType<?> type, long number, String name) {

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.util.Arrays;
+import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -14,9 +17,10 @@ import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.deser.std.FromStringDeserializer;
 
 /**
- * Reads a number, a boolean, a time or an enum of a client's input. Only {@link JsonFormat} permits a number as a
+ * Reads a number, a boolean, a time, an enum or a value such as a URI of a client's input. Only {@link JsonFormat} permits a number as a
  * string, or an enum as its index. Immutable.
  */
 final class ExactScalarDeserializer extends DelegatingDeserializer {
@@ -70,6 +74,10 @@ final class ExactScalarDeserializer extends DelegatingDeserializer {
                     && !isExactTime(parser.getDecimalValue().stripTrailingZeros())) {
                 return context.reportInputMismatch(this, "a time cannot hold %s seconds", parser.getString());
             }
+        } else if (getDelegatee() instanceof FromStringDeserializer) {
+            if (parser.currentToken().isNumeric() || parser.currentToken().isBoolean()) {
+                return context.handleUnexpectedToken(handledType(), parser);
+            }
         } else if (hasDeclaredShape && parser.hasToken(JsonToken.VALUE_STRING) && handledType() != char.class) {
             try (JsonParser content = new ExactParser(context.createParser(parser.getString()))) {
                 JsonToken token = content.nextToken();
@@ -85,7 +93,21 @@ final class ExactScalarDeserializer extends DelegatingDeserializer {
             }
         }
         // Jackson buffers the members before a type id, and reads them with a parser of its own.
-        return super.deserialize(parser instanceof ExactParser ? parser : new ExactParser(parser), context);
+        Object value = super.deserialize(parser instanceof ExactParser ? parser : new ExactParser(parser), context);
+        return isFinite(value) ? value : context.reportInputMismatch(this, "expected a number, but got a string");
+    }
+
+    /** Jackson reads the strings "NaN" and "Infinity" as numbers, whatever its coercion settings are. */
+    static boolean isFinite(@Nullable Object value) {
+        return switch (value) {
+            case Double number -> Double.isFinite(number);
+            case Float number -> Float.isFinite(number);
+            case OptionalDouble number -> Double.isFinite(number.orElse(0));
+            case double[] numbers -> Arrays.stream(numbers).allMatch(Double::isFinite);
+            case float[] numbers ->
+                IntStream.range(0, numbers.length).allMatch(index -> Float.isFinite(numbers[index]));
+            case null, default -> true;
+        };
     }
 
     private static boolean isExactTime(BigDecimal seconds) {

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.OptionalDouble;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ValueDeserializer;
@@ -22,7 +24,11 @@ import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.jdk.EnumDeserializer;
+import tools.jackson.databind.deser.jdk.JDKKeyDeserializer;
+import tools.jackson.databind.deser.std.FromStringDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.type.LogicalType;
 import tools.jackson.databind.type.MapType;
 
@@ -46,7 +52,9 @@ public final class InputJson {
                     config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
                             .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                             .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-            .addModule(new SimpleModule().setDeserializerModifier(new Modifier()))
+            .addModule(new SimpleModule()
+                    .setDeserializerModifier(new Modifier())
+                    .addDeserializer(OptionalDouble.class, createOptionalDoubleDeserializer()))
             .build());
 
     private InputJson() {}
@@ -73,6 +81,13 @@ public final class InputJson {
         READERS.get(type);
     }
 
+    /** Jackson passes this deserializer to no modifier. */
+    @SuppressWarnings("unchecked")
+    private static ValueDeserializer<OptionalDouble> createOptionalDoubleDeserializer() {
+        ValueDeserializer<?> deserializer = new ExactScalarDeserializer(new OptionalDoubleDeserializer(), "", false);
+        return (ValueDeserializer<OptionalDouble>) deserializer;
+    }
+
     private static CharBuffer decodeUtf8(byte[] json) {
         try {
             return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(json));
@@ -94,8 +109,28 @@ public final class InputJson {
             boolean isScalar = type.isPrimitive()
                     || type == Boolean.class
                     || ExactScalarDeserializer.SECONDS_TYPES.contains(type)
-                    || Number.class.isAssignableFrom(type);
+                    || Number.class.isAssignableFrom(type)
+                    || deserializer instanceof FromStringDeserializer;
             return isScalar ? new ExactScalarDeserializer(deserializer, "", false) : deserializer;
+        }
+
+        @Override
+        public ValueDeserializer<?> modifyArrayDeserializer(
+                DeserializationConfig config,
+                ArrayType type,
+                BeanDescription.Supplier bean,
+                ValueDeserializer<?> deserializer) {
+            return type.hasRawClass(double[].class) || type.hasRawClass(float[].class)
+                    ? new ExactScalarDeserializer(deserializer, "", false)
+                    : deserializer;
+        }
+
+        @Override
+        public KeyDeserializer modifyKeyDeserializer(
+                DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+            return type.isTypeOrSubTypeOf(Number.class) && deserializer instanceof JDKKeyDeserializer
+                    ? new ExactKeyDeserializer(deserializer)
+                    : deserializer;
         }
 
         @Override

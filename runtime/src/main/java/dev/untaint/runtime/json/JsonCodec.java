@@ -19,6 +19,7 @@ import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Writes the inputs and outputs of calls, and reads all JSON that a service wrote, in any version of its types. Both
@@ -37,6 +38,7 @@ public final class JsonCodec {
 
     private static final ObjectWriter WRITER = MAPPER.writer();
     private static final ObjectWriter RESPONSE_WRITER = WRITER.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID);
+    private static final ObjectWriter UNSORTED_WRITER = WRITER.without(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
     private static final ClassValue<ObjectReader> READERS = createReaders(MAPPER);
 
     private static final ClassValue<@Nullable PlainType> PLAIN_TYPES = new ClassValue<>() {
@@ -55,6 +57,11 @@ public final class JsonCodec {
     /** Encodes an output for a client, whose times are RFC 3339, without a zone id. */
     public static byte[] encodeResponse(@Nullable Object value) {
         return encode(value, RESPONSE_WRITER);
+    }
+
+    /** Encodes each map in its iteration order, in which it reads back. */
+    public static byte[] encodeUnsorted(@Nullable Object value) {
+        return encode(value, UNSORTED_WRITER);
     }
 
     /** For {@code Void}, any well-formed JSON, or none, gives null. */
@@ -121,6 +128,7 @@ public final class JsonCodec {
                         .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
                         .streamReadConstraints(limits.build())
                         .build())
+                .addModule(new SimpleModule("stable-order").setAbstractTypes(new StableOrderResolver()))
                 .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                 .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
                 .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)

@@ -52,14 +52,19 @@ public final class StoredJson {
         }
         try {
             Object copy = JsonCodec.decode(json, type);
-            // A class need not define equals.
-            if (Objects.deepEquals(value, copy) || isEquivalent(json, encode(copy, type))) {
+            if (Objects.deepEquals(value, copy)) {
                 return json;
             }
+            String lostState = isEquivalent(json, encode(copy, type))
+                    ? new ReadBackComparison().findLostState(value, copy)
+                    : "a part of it";
+            if (lostState != null) {
+                throw createFailure(type, "the mapping drops or changes " + lostState);
+            }
+            return json;
         } catch (JacksonException e) {
             throw createFailure(type, e.getOriginalMessage());
         }
-        throw createFailure(type, "the mapping drops or changes a part of it");
     }
 
     private static boolean isEquivalent(byte[] json, byte[] otherJson) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -14,10 +15,14 @@ import dev.untaint.core.record.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +30,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ValueCodecTest {
@@ -52,6 +58,37 @@ class ValueCodecTest {
     record Account(String owner, long addedLater) {}
 
     record ByItem(Map<Item, String> entries) {}
+
+    /** Has no {@code equals}, and no getter for {@code cents}. */
+    static class Wallet {
+        public String owner = "ada";
+        private long cents;
+        private transient int cachedHash;
+
+        @JsonIgnore
+        public String label = "";
+
+        @Override
+        public String toString() {
+            return owner + cents + cachedHash;
+        }
+    }
+
+    static final class SharedWallet extends Wallet {}
+
+    record Bank(List<Wallet> wallets, Map<String, Wallet> byOwner, byte[] logo, Object details) {}
+
+    record Sale(Timestamp paidAt) {}
+
+    enum Size {
+        S,
+        M,
+        L
+    }
+
+    record Article(String sku, Size size) {}
+
+    record Order(Set<Article> articles, HashSet<Size> sizes, HashMap<Size, Long> counts) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -124,6 +161,51 @@ class ValueCodecTest {
         assertRefused(Object.class, Collections.nCopies(3_000, "x".repeat(1 << 20)), "max_json_bytes");
         assertRefused(Object.class, new BigDecimal("0.12345678901234567890123"), "would not read back");
         assertRefused(ByItem.class, new ByItem(Map.of(new Item(Set.of()), "v")), "would not read back");
+    }
+
+    @Test
+    void refusesAValueWithStateThatItsJsonLacks() {
+        Wallet wallet = new Wallet();
+        wallet.cents = 500;
+
+        assertRefused(Wallet.class, wallet, "Wallet.cents");
+        assertRefused(Wallet.class, new SharedWallet(), "SharedWallet");
+        assertRefused(Bank.class, new Bank(List.of(wallet), Map.of(), new byte[0], ""), "Bank.wallets");
+        assertRefused(Bank.class, new Bank(List.of(), Map.of("a", wallet), new byte[0], ""), "Bank.byOwner");
+        assertRefused(Sale.class, new Sale(Timestamp.from(Instant.ofEpochSecond(1, 1_000))), "Sale.paidAt");
+    }
+
+    @Test
+    void storesAValueWithoutEqualsWhoseJsonHasItsState() {
+        Wallet wallet = new Wallet();
+        wallet.cachedHash = 1;
+        wallet.label = "ignored";
+        Bank bank = new Bank(
+                List.of(wallet),
+                Map.of("a", wallet, "b", new Wallet()),
+                new byte[] {1},
+                Set.of(5L, new Account("a", 1)));
+
+        assertThat(readBack(ValueType.json(Bank.class), bank).wallets.getFirst().owner)
+                .isEqualTo("ada");
+    }
+
+    @Test
+    void readsSetsAndMapsInTheSameOrderInEveryJvm() {
+        List<Article> articles = IntStream.range(10, 30)
+                .mapToObj(index -> new Article("sku-" + index, Size.values()[index % 3]))
+                .toList();
+
+        Order order = readBack(
+                ValueType.json(Order.class),
+                new Order(
+                        Set.copyOf(articles),
+                        new HashSet<>(List.of(Size.values())),
+                        new HashMap<>(Map.of(Size.L, 1L))));
+
+        assertThat(order.articles).containsExactlyElementsOf(articles);
+        assertThat(order.sizes).isInstanceOf(LinkedHashSet.class).containsExactly(Size.L, Size.M, Size.S);
+        assertThat(order.counts).isInstanceOf(LinkedHashMap.class);
     }
 
     @Test

@@ -18,6 +18,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.untaint.api.InvalidRequestException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +27,9 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -89,6 +92,8 @@ class InputJsonTest {
         public int limit = 10;
     }
 
+    record Levels(Map<Byte, Long> byByte, Map<Double, Long> byDouble) {}
+
     static Stream<Arguments> listChangedInputs() {
         return Stream.of(
                 arguments(Payment.class, "{'cnets':5}"),
@@ -126,6 +131,17 @@ class InputJsonTest {
                 arguments(byte[].class, "[200]"),
                 arguments(byte[].class, "[1.5]"),
                 arguments(Double.class, "1e400"),
+                arguments(Double.class, "'NaN'"),
+                arguments(Float.class, "'Infinity'"),
+                arguments(Number.class, "'-Infinity'"),
+                arguments(OptionalDouble.class, "'NaN'"),
+                arguments(double[].class, "['NaN']"),
+                arguments(float[].class, "['INF']"),
+                arguments(Levels.class, "{'byByte':{'200':1}}"),
+                arguments(Levels.class, "{'byDouble':{'NaN':1}}"),
+                arguments(Levels.class, "{'byDouble':{'1e400':1}}"),
+                arguments(URI.class, "true"),
+                arguments(Locale.class, "1"),
                 arguments(double[].class, "[1e-400]"),
                 arguments(Double.class, "9007199254740993"),
                 arguments(Float.class, "16777217"),
@@ -185,8 +201,13 @@ class InputJsonTest {
                 arguments(byte[].class, "''", new byte[0]),
                 arguments(
                         double[].class,
-                        "[1, -0.0, 0.10000000000000001, 123456789012345680000, 5e-324, 'NaN']",
-                        new double[] {1, -0.0, 0.1, 1.2345678901234568e20, Double.MIN_VALUE, Double.NaN}),
+                        "[1, -0.0, 0.10000000000000001, 123456789012345680000, 5e-324]",
+                        new double[] {1, -0.0, 0.1, 1.2345678901234568e20, Double.MIN_VALUE}),
+                arguments(
+                        Levels.class,
+                        "{'byByte':{'-128':1,'127':2}}",
+                        new Levels(Map.of((byte) -128, 1L, (byte) 127, 2L), null)),
+                arguments(URI.class, "'a:b'", URI.create("a:b")),
                 arguments(Float.class, "0.30000000000000004", 0.3f),
                 arguments(Instant.class, "1.5", Instant.ofEpochMilli(1_500)),
                 arguments(LocalDate.class, "'2027-01-01'", LocalDate.of(2027, 1, 1)),

@@ -40,7 +40,7 @@ public final class CleanValues {
                         compensation, "needs operation " + call.operation() + ", which the service lacks", true);
             }
             try {
-                value = code.applyOperation(call.operation(), value, call.argument());
+                value = code.reapplyOperation(call.operation(), value, call.argument());
             } catch (RuntimeException | Error error) {
                 throw new EvaluationException(
                         compensation,

@@ -1,0 +1,19 @@
+# An older version of a service dropped a new member
+
+**Found by** the model-written report `journal`; the manual had it as a caveat. In a rolling deployment, the older code read a value with a member that its type lacks,
+and wrote it back without it.
+
+**Cause.** The mapping ignores unknown members, and a write encoded only the object.
+
+**Fix.** `UnknownMembers` copies them from the value that the call has read, or that an operation got. A blind `set` stays blind, since it must not depend on the old value.
+A member is unknown if the stored JSON has it, its re-encoding does not, and adding it does not change what this version reads.
+
+**Rejected.** Refusing the write: no value says whether its writer was newer or older, so a service that removes a member could never write again. Jackson's handler for unknown
+properties: `ignoreUnknown` bypasses it, and it has no path for buffered members.
+
+**What remains.** The runtime cannot tell a changed object from another one at the same path, so the other one gets the member too. A list element that both changes and moves
+loses it, and so does a value that travels through another call or field.
+
+**Cost.** One more decoding and encoding per operation on a JSON value, and per `set` after a read. It was not measured by itself.
+
+**Tests.** `UnknownMembersTest`, `DeploymentTest.keepsAnUnknownMemberOfAValueThatTheCallHasRead`, `DeploymentTest.keepsAnUnknownMemberInAnOperation`.

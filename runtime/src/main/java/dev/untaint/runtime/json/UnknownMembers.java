@@ -1,0 +1,148 @@
+package dev.untaint.runtime.json;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Carries the members that this version of a type lacks from a stored value to the value that replaces it. A member
+ * keeps its path, or moves with an array element that is unchanged. Confined to one call of {@link #copy}.
+ */
+public final class UnknownMembers {
+    private record Member(ObjectNode target, JsonNode value) {}
+
+    private static final ObjectReader TREE_READER = JsonCodec.MAPPER
+            .reader()
+            .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+    private final Map<String, List<Member>> membersByName = new LinkedHashMap<>();
+
+    private UnknownMembers() {}
+
+    /** Returns {@code json}, which encodes a {@code type}, with the unknown members of {@code storedJson}. */
+    public static byte[] copy(byte[] storedJson, byte[] json, Class<?> type) {
+        try {
+            byte[] knownJson = encodeAgain(storedJson, type);
+            if (Arrays.equals(knownJson, storedJson)) {
+                return json;
+            }
+            JsonNode target = readTree(json);
+            UnknownMembers members = new UnknownMembers();
+            members.collect(readTree(storedJson), readTree(knownJson), target);
+            return members.insert(target, json, type);
+        } catch (JacksonException _) {
+            return json; // The stored value has another type.
+        }
+    }
+
+    private void collect(JsonNode stored, JsonNode known, JsonNode target) {
+        if (stored.isObject() && known.isObject() && target instanceof ObjectNode object) {
+            stored.forEachEntry((name, value) -> {
+                if (known.has(name)) {
+                    collect(value, known.get(name), object.path(name));
+                } else if (!object.has(name)) {
+                    membersByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Member(object, value));
+                }
+            });
+        } else if (stored.isArray() && stored.size() == known.size() && target instanceof ArrayNode array) {
+            collectInElements(stored, known, array);
+        }
+    }
+
+    private void collectInElements(JsonNode stored, JsonNode known, ArrayNode target) {
+        int[] knownIndexes = findKnownIndexes(stored, known);
+        Map<JsonNode, Queue<Integer>> targetIndexes = indexElements(target);
+        List<Integer> changedIndexes = new ArrayList<>();
+        boolean[] isUnchanged = new boolean[target.size()];
+        for (int index = 0; index < stored.size(); index++) {
+            JsonNode element = known.get(knownIndexes[index]);
+            Integer targetIndex =
+                    targetIndexes.getOrDefault(element, new ArrayDeque<>()).poll();
+            if (targetIndex == null) {
+                changedIndexes.add(index);
+            } else {
+                isUnchanged[targetIndex] = true;
+                collect(stored.get(index), element, target.get(targetIndex));
+            }
+        }
+        for (int index : changedIndexes) {
+            int knownIndex = knownIndexes[index];
+            if (knownIndex < target.size() && !isUnchanged[knownIndex]) {
+                collect(stored.get(index), known.get(knownIndex), target.get(knownIndex));
+            }
+        }
+    }
+
+    /** Returns the index in {@code known} of each stored element. A set is sorted, so unknown members can reorder it. */
+    private static int[] findKnownIndexes(JsonNode stored, JsonNode known) {
+        Map<JsonNode, Queue<Integer>> indexes = indexElements(known);
+        int[] knownIndexes = new int[stored.size()];
+        Arrays.setAll(knownIndexes, index -> {
+            JsonNode element = stored.get(index).deepCopy();
+            retainMembers(element, known.get(index));
+            Integer knownIndex =
+                    indexes.getOrDefault(element, new ArrayDeque<>()).poll();
+            return knownIndex == null ? index : knownIndex;
+        });
+        return knownIndexes;
+    }
+
+    private static void retainMembers(JsonNode node, JsonNode template) {
+        if (node instanceof ObjectNode object && template.isObject()) {
+            object.retain(template.propertyNames());
+            object.forEachEntry((name, value) -> retainMembers(value, template.path(name)));
+        }
+    }
+
+    private static Map<JsonNode, Queue<Integer>> indexElements(JsonNode array) {
+        Map<JsonNode, Queue<Integer>> indexes = new HashMap<>();
+        for (int index = 0; index < array.size(); index++) {
+            indexes.computeIfAbsent(array.get(index), _ -> new ArrayDeque<>()).add(index);
+        }
+        return indexes;
+    }
+
+    /** Leaves out each name that this version reads but does not write, such as an alias. */
+    private byte[] insert(JsonNode root, byte[] json, Class<?> type) {
+        byte[] expectedJson = encodeAgain(json, type);
+        byte[] result = json;
+        for (Map.Entry<String, List<Member>> entry : membersByName.entrySet()) {
+            entry.getValue().forEach(member -> member.target.set(entry.getKey(), member.value));
+            byte[] candidate = JsonCodec.encode(root);
+            if (readsAs(candidate, expectedJson, type)) {
+                result = candidate;
+            } else {
+                entry.getValue().forEach(member -> member.target.remove(entry.getKey()));
+            }
+        }
+        return result;
+    }
+
+    private static boolean readsAs(byte[] json, byte[] expectedJson, Class<?> type) {
+        try {
+            return Arrays.equals(encodeAgain(json, type), expectedJson);
+        } catch (JacksonException _) {
+            return false;
+        }
+    }
+
+    private static byte[] encodeAgain(byte[] json, Class<?> type) {
+        return StoredJson.encode(JsonCodec.decode(json, type), type);
+    }
+
+    private static JsonNode readTree(byte[] json) {
+        return TREE_READER.readTree(JsonCodec.decodeText(json));
+    }
+}

@@ -1,0 +1,161 @@
+package dev.untaint.runtime.handler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.api.CommandHandler;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.Field;
+import dev.untaint.api.Operation;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.StepResult;
+import dev.untaint.transport.NodeEventLoop;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A service meets JSON that a later version of it has written. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DeploymentTest {
+    enum Tier {
+        BASIC
+    }
+
+    record Seller(Tier tier, long rate) {}
+
+    private static final CommandRef<Void, Object> RUN = CommandRef.of("shop", "run", Void.class, Object.class);
+    private static final QueryRef<Void, Seller> GET_SELLER = QueryRef.of("sellers", "get", Seller.class);
+    private static final Field<Seller> SELLER = Field.json("seller", Seller.class);
+    private static final Value LATER_SELLER = createJson("{'tier':'BASIC','rate':1,'iban':'NO93'}");
+    private static final Value RAISED_SELLER = createJson("{'tier':'BASIC','rate':2,'iban':'NO93'}");
+    private static final String GOLD_SELLER = "{\"tier\":\"GOLD\",\"rate\":1}";
+
+    private final NodeEventLoop loop = new NodeEventLoop("test");
+    private final NavigableMap<String, Value> fields = new TreeMap<>();
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void keepsAnUnknownMemberOfAValueThatTheCallHasRead() {
+        fields.put("seller", LATER_SELLER);
+        runStep(createExecution(false, (context, _) -> {
+            context.set(SELLER, raiseRate(context.get(SELLER)));
+            return null;
+        }));
+        assertThat(fields).containsEntry("seller", RAISED_SELLER);
+
+        fields.put("seller", LATER_SELLER);
+        runStep(createExecution(false, (context, _) -> {
+            context.set(SELLER, raiseRate(context.getAll().get(SELLER)));
+            return null;
+        }));
+        assertThat(fields).containsEntry("seller", RAISED_SELLER);
+    }
+
+    @Test
+    void replacesTheWholeValueAfterADelete() {
+        fields.put("seller", LATER_SELLER);
+
+        runStep(createExecution(false, (context, _) -> {
+            Seller seller = context.get(SELLER);
+            context.delete(SELLER);
+            context.set(SELLER, seller);
+            return null;
+        }));
+
+        assertThat(fields).containsEntry("seller", createJson("{'tier':'BASIC','rate':1}"));
+    }
+
+    @Test
+    void keepsAnUnknownMemberInAnOperation() {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>("raise", SELLER.type(), ValueType.INT64, (seller, _) -> raiseRate(seller))));
+
+        assertThat(host.applyOperation("raise", LATER_SELLER, new Value.Int(0))).isEqualTo(RAISED_SELLER);
+        assertThat(host.reapplyOperation("raise", LATER_SELLER, new Value.Int(0)))
+                .isEqualTo(RAISED_SELLER);
+    }
+
+    @Test
+    void refusesAnOperationsLossyResultUnlessItWasAcknowledged() {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>(
+                        "touch",
+                        ValueType.json(Timestamp.class),
+                        ValueType.INT64,
+                        (_, nanos) -> Timestamp.from(Instant.ofEpochSecond(0, nanos)))));
+
+        assertThatThrownBy(() -> host.applyOperation("touch", Value.ABSENT, new Value.Int(1)))
+                .hasMessageContaining("would not read back");
+        assertThat(host.reapplyOperation("touch", Value.ABSENT, new Value.Int(1)))
+                .isInstanceOf(Value.Bytes.class);
+    }
+
+    @Test
+    void defersOnlyAChildRequestThatCannotParseAnOutput() {
+        for (boolean isChild : List.of(true, false)) {
+            Execution execution = createExecution(isChild, (context, _) -> context.call(GET_SELLER, "ada"));
+            runStep(execution);
+
+            assertThat(runStep(execution, new CallOutput(Outcome.OK, GOLD_SELLER.getBytes(UTF_8))))
+                    .isInstanceOf(isChild ? StepResult.Defer.class : StepResult.Fail.class);
+            loop.run(execution::abort);
+        }
+    }
+
+    @Test
+    void defersAChildRequestOnAStoredValueOnlyForAnUnknownConstant() {
+        fields.put("seller", createJson(GOLD_SELLER));
+        Execution execution = createExecution(true, (context, _) -> context.get(SELLER));
+        assertThat(runStep(execution)).isInstanceOf(StepResult.Defer.class);
+        loop.run(execution::abort);
+
+        fields.put("seller", createJson("{'rate':'text'}"));
+        assertThat(runStep(createExecution(true, (context, _) -> context.get(SELLER))))
+                .isInstanceOf(StepResult.Fail.class);
+    }
+
+    private static Seller raiseRate(Seller seller) {
+        return new Seller(seller.tier, seller.rate + 1);
+    }
+
+    private static Value createJson(String text) {
+        return new Value.Bytes(text.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private ServiceHost createHost(Service.Builder service) {
+        return new ServiceHost(
+                service.build(), loop, new DefaultScheduler(), new ContextTickets(0, loop, null, _ -> null), false);
+    }
+
+    private Execution createExecution(boolean isChild, CommandHandler<Void, Object> handler) {
+        RequestInfo request = new RequestInfo(2, isChild ? 1 : 0, "", TraceId.NONE);
+        return createHost(Service.named("shop").command(RUN, handler))
+                .createExecution(new Invocation(request, "", "key", "run", new byte[0], 1));
+    }
+
+    private StepResult runStep(Execution execution, CallOutput... outputs) {
+        FakeStep step = new FakeStep(fields, List.of(outputs), false, new CompletableFuture<>());
+        loop.run(() -> execution.resume(step));
+        return step.result().join();
+    }
+}

@@ -1,0 +1,47 @@
+package dev.untaint.runtime.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UnknownMembersTest {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Line(int count) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Cart(
+            @JsonAlias("user") String owner, Line first, List<Line> lines, Set<Line> saved, Map<String, Line> byName) {}
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'owner':'a','tip':1.10}                  | {'owner':'b'}            | {'owner':'b','tip':1.10}
+            {'first':{'count':1,'gift':true}}         | {'first':{'count':2}}    | {'first':{'count':2,'gift':true}}
+            {'first':{'count':1,'gift':true}}         | {}                       | {}
+            {'owner':'a'}                             | {}                       | {}
+            {'user':'a','tip':1}                      | {}                       | {'tip':1}
+            {'byName':{'a':{'count':1,'x':1},'b':{}}} | {'byName':{'a':{'count':2}}} | {'byName':{'a':{'count':2,'x':1}}}
+            {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':2},{'count':3}]} \
+                | {'lines':[{'count':2,'x':2},{'count':3}]}
+            {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':1},{'count':5}]} \
+                | {'lines':[{'count':1,'x':1},{'count':5,'x':2}]}
+            {'saved':[{'a':1,'count':2},{'a':2,'count':1}]} | {'saved':[{'count':1}]} | {'saved':[{'count':1,'a':2}]}
+            [1]                                       | {'owner':'b'}            | {'owner':'b'}
+            """)
+    void copiesOnlyTheMembersThatTheTypeLacks(String stored, String written, String expected) {
+        byte[] json = UnknownMembers.copy(encodeJson(stored), encodeJson(written), Cart.class);
+
+        assertThat(new String(json, UTF_8)).isEqualTo(expected.replace('\'', '"'));
+    }
+
+    private static byte[] encodeJson(String text) {
+        return text.replace('\'', '"').getBytes(UTF_8);
+    }
+}
