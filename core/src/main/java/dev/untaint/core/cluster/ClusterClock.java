@@ -20,6 +20,9 @@ public final class ClusterClock {
     private final IntSupplier groupCount;
     private final RemoteClock[] sources = new RemoteClock[NodeIds.REPLICA_COUNT];
 
+    /** Stands for a source that has never been heard: a metadata node's cluster time, or what the others agreed on. */
+    private final RemoteClock substitute = new RemoteClock();
+
     /** {@code groupCount} includes the groups that have yet to join. */
     public ClusterClock(int nodeId, IntSupplier groupCount, Environment environment) {
         this.environment = environment;
@@ -31,14 +34,19 @@ public final class ClusterClock {
     }
 
     public void onSample(int senderNodeId, ControlMessage.TimeSample sample) {
-        sources[NodeIds.getReplica(senderNodeId)].addSample(
-                sample.wallMillis(), environment.clock().getMonotonicMillis());
+        long now = environment.clock().getMonotonicMillis();
+        sources[NodeIds.getReplica(senderNodeId)].addSample(sample.wallMillis(), now);
+        if (sample.clusterMillis() != UNKNOWN_MILLIS) {
+            substitute.addSample(sample.clusterMillis(), now);
+        } else if (!substitute.isKnown()) {
+            findAgreedMillis().ifPresent(millis -> substitute.addSample(millis, now));
+        }
     }
 
     /**
-     * Returns a time that one wrong clock cannot move ahead: the median of three sources, or the earlier of two. A time
-     * from the future would stay in a shard's ids, and expire history early. The result is absent until two sources
-     * have been heard, and present ever after.
+     * Returns the median of three sources, which one wrong clock moves neither ahead nor back. Two sources that disagree
+     * do not show which is right, so the result is absent until there is a third or its {@link #substitute}. It is
+     * present ever after.
      */
     public OptionalLong findMillis() {
         long now = environment.clock().getMonotonicMillis();
@@ -55,16 +63,15 @@ public final class ClusterClock {
                 knownCount++;
             }
         }
-        if (knownCount < 2) {
-            return OptionalLong.empty();
+        if (knownCount == sources.length) {
+            return OptionalLong.of(sum - earliest - latest);
         }
-        return OptionalLong.of(knownCount == sources.length ? sum - earliest - latest : earliest);
+        return knownCount == 2 && substitute.isKnown()
+                ? OptionalLong.of(Math.clamp(substitute.getMillis(now), earliest, latest))
+                : OptionalLong.empty();
     }
 
-    /**
-     * Returns the latest time on which two sources agree, or nothing if no two do. A selector must end at this time.
-     * Just after a restart, {@link #findMillis} can follow one clock that is behind, which would hide recent forgeries.
-     */
+    /** Returns the latest time on which two sources agree, or nothing if no two do. A selector must not end earlier. */
     public OptionalLong findAgreedMillis() {
         long now = environment.clock().getMonotonicMillis();
         long[] times = Arrays.stream(sources)
@@ -81,7 +88,8 @@ public final class ClusterClock {
     }
 
     private void broadcastTime() {
-        var sample = new ControlMessage.TimeSample(environment.clock().getWallMillis());
+        var sample = new ControlMessage.TimeSample(
+                environment.clock().getWallMillis(), findMillis().orElse(UNKNOWN_MILLIS));
         for (int group = 0; group < groupCount.getAsInt(); group++) {
             for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
                 environment.network().send(NodeIds.ofLogNode(group, replica), sample);

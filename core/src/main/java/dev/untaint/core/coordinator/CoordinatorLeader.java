@@ -185,10 +185,9 @@ final class CoordinatorLeader {
         directiveMillis = now;
         long timeMillis = term.getClusterMillis();
         long expireBeforeMillis = state.getRepairs().stream()
-                        .filter(Repair::isOpen)
-                        .mapToLong(Repair::createdMillis)
-                        .reduce(policy.getPinnedMillis(timeMillis), Math::min)
-                - node.retentionMillis();
+                .filter(Repair::isOpen)
+                .mapToLong(repair -> repair.getRetainedFromMillis(node.retentionMillis()))
+                .reduce(policy.getRetainedFromMillis(timeMillis), Math::min);
         int obsoleteEpoch = findObsoleteEpoch(Math.min(expireBeforeMillis, timeMillis - MIN_CLOSURE_LIFETIME_MILLIS));
         List<Long> tracedRepairIds = scheduler.listTracedIds();
         Stamp stamp = term.createStamp();

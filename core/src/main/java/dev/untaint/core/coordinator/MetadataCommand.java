@@ -32,11 +32,18 @@ public sealed interface MetadataCommand {
             boolean apply,
             String idempotencyKey,
             long requestDigest,
-            long timeMillis)
+            long timeMillis,
+            @Since(5) long retentionMillis)
             implements MetadataCommand {
         /** Creates a repair whose selector was not resolved from other criteria. */
-        public Create(Selector selector, boolean apply, String idempotencyKey, long requestDigest, long timeMillis) {
-            this(selector, "", apply, idempotencyKey, requestDigest, timeMillis);
+        public Create(
+                Selector selector,
+                boolean apply,
+                String idempotencyKey,
+                long requestDigest,
+                long timeMillis,
+                long retentionMillis) {
+            this(selector, "", apply, idempotencyKey, requestDigest, timeMillis, retentionMillis);
         }
     }
 

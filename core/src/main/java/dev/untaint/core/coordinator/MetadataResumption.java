@@ -115,6 +115,7 @@ final class MetadataResumption {
                 0,
                 commit.selectorEndMillis(),
                 new Repair.Plan(counts, 0),
-                new Repair.Committed(commit.epoch(), found.attempt(), counts));
+                new Repair.Committed(commit.epoch(), found.attempt(), counts),
+                0);
     }
 }

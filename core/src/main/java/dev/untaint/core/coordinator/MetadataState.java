@@ -250,7 +250,8 @@ final class MetadataState {
                 create.requestDigest(),
                 create.timeMillis(),
                 null,
-                state));
+                state,
+                create.retentionMillis()));
         return new Accepted(lastRepairId);
     }
 

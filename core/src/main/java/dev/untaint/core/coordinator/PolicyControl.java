@@ -37,12 +37,14 @@ public final class PolicyControl {
         groups = term.groups;
     }
 
-    /** Returns the time, at most {@code nowMillis}, from which the runs and the resubmission count the retention. */
-    long getPinnedMillis(long nowMillis) {
+    /** Returns the time from which the retention, the runs and the resubmission need the history. */
+    long getRetainedFromMillis(long nowMillis) {
         Resubmission running = state.getPolicies().findRunning();
         Repair repair = running == null ? null : state.findRepair(running.repairId());
-        return containmentRuns.getPinnedMillis(
-                repair == null ? nowMillis : Math.min(nowMillis, repair.createdMillis()));
+        long retentionMillis = term.node.retentionMillis();
+        return Math.min(
+                containmentRuns.getPinnedMillis(nowMillis) - retentionMillis,
+                repair == null ? Long.MAX_VALUE : repair.getRetainedFromMillis(retentionMillis));
     }
 
     void reconcile() {

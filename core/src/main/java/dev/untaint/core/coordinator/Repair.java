@@ -1,6 +1,7 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param criteria describes the terms that were resolved to the selector's request ids; else empty
  * @param requestDigest identifies the request that used {@code idempotencyKey}
  * @param plan absent until a run has completed its first round
+ * @param retentionMillis how far back from {@code createdMillis} the repair reaches; 0 if the log does not have it
  */
 public record Repair(
         long id,
@@ -21,7 +23,8 @@ public record Repair(
         long requestDigest,
         long createdMillis,
         @Nullable Plan plan,
-        State state) {
+        State state,
+        @Since(5) long retentionMillis) {
 
     /** {@code durationMillis} counts from the creation of the repair to its first complete closure. */
     public record Plan(TraceCounts counts, long durationMillis) {}
@@ -55,11 +58,18 @@ public record Repair(
     public record Cancelled(String reason) implements State {}
 
     Repair withState(State next) {
-        return new Repair(id, selector, criteria, idempotencyKey, requestDigest, createdMillis, plan, next);
+        return new Repair(
+                id, selector, criteria, idempotencyKey, requestDigest, createdMillis, plan, next, retentionMillis);
     }
 
     Repair withPlan(Plan next) {
-        return new Repair(id, selector, criteria, idempotencyKey, requestDigest, createdMillis, next, state);
+        return new Repair(
+                id, selector, criteria, idempotencyKey, requestDigest, createdMillis, next, state, retentionMillis);
+    }
+
+    /** Returns the time from which the repair needs the history. A later change of the setting does not move it. */
+    long getRetainedFromMillis(long configuredRetentionMillis) {
+        return createdMillis - (retentionMillis > 0 ? retentionMillis : configuredRetentionMillis);
     }
 
     public @Nullable Committed findCommit() {

@@ -166,7 +166,7 @@ final class RepairScheduler {
                                     repair.id(),
                                     epoch + 1,
                                     repair.selector(),
-                                    repair.createdMillis() - term.node.retentionMillis(),
+                                    repair.getRetainedFromMillis(term.node.retentionMillis()),
                                     leaders,
                                     null),
                             groups,

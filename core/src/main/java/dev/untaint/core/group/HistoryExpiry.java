@@ -32,7 +32,7 @@ final class HistoryExpiry {
     void reconcile(
             ControlMessage.GroupDirective directive, Collection<ShardSession> sessions, Collection<TraceRun> runs) {
         long now = term.node.getMonotonicMillis();
-        if (now - checkedMillis < INTERVAL_MILLIS || term.state.getLayout().isPinningHistory()) {
+        if (now - checkedMillis < INTERVAL_MILLIS || isPinned()) {
             return;
         }
         checkedMillis = now;
@@ -53,5 +53,17 @@ final class HistoryExpiry {
             proposedBeforeMillis = Math.max(proposedBeforeMillis, beforeMillis);
             term.propose(new GroupCommand.Expire(offset, beforeMillis, directive.obsoleteEpoch()), () -> {});
         }
+    }
+
+    /**
+     * Compensations are computed from the history until the shards have applied them. The coordinator's time does not
+     * cover that after an accepted loss, when the group applies repairs again that are done.
+     */
+    private boolean isPinned() {
+        GroupState state = term.state;
+        return state.getLayout().isPinningHistory()
+                || state.getLineage().isResuming()
+                || state.getPrepared() != null
+                || state.findUnfinished() != null;
     }
 }

@@ -137,6 +137,7 @@ final class TraceRun {
         Codec<Selector> codec = Codecs.get(Selector.class);
         return nextSetup.repairId() == setup.repairId()
                 && nextSetup.epoch() == setup.epoch()
+                && nextSetup.retainedFromMillis() == setup.retainedFromMillis()
                 && Arrays.equals(codec.encode(nextSetup.selector()), codec.encode(setup.selector()))
                 && nextLayoutSequence == layoutSequence
                 && driver.getRefusal().isEmpty()

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages among log nodes. Each may be lost, reordered or duplicated. Tags 32-63. */
 public sealed interface ControlMessage extends Message {
-    /** The wall clock of a node of the metadata group. */
+    /** The wall clock of a node of the metadata group, and its cluster time or 0. */
     @Tag(32)
-    record TimeSample(long wallMillis) implements ControlMessage {}
+    record TimeSample(long wallMillis, long clusterMillis) implements ControlMessage {}
 
     /**
      * Everything that the coordinator wants of a group, repeated until it changes. An attempt that is older than

@@ -50,7 +50,7 @@ class MetadataStateTest {
     }
 
     private CommandResult createRepair(boolean apply, String key, long digest) {
-        return state.apply(new MetadataCommand.Create(SELECTOR, apply, key, digest, 1));
+        return state.apply(new MetadataCommand.Create(SELECTOR, apply, key, digest, 1, 1_000));
     }
 
     private CommandResult commitRepair(long id) {

@@ -47,10 +47,12 @@ public final class Cluster {
     private final List<LogNode> logNodes = new ArrayList<>();
     private final List<ShardNode> shardNodes = new ArrayList<>();
     private final List<String> earlyGrants = new ArrayList<>();
+    private long retentionMillis;
 
     public Cluster(EventQueue events, ClusterOptions options, Function<SimulatedProcess, ServiceCode> serviceFactory) {
         this.events = events;
         this.options = options;
+        retentionMillis = options.retentionMillis();
         this.serviceFactory = serviceFactory;
         topology = options.createTopology();
         network = new SimulatedNetwork(events);
@@ -123,7 +125,7 @@ public final class Cluster {
                 this::getTopology,
                 environment,
                 clock,
-                options.retentionMillis(),
+                retentionMillis,
                 MAX_CLOSURE_SIZE,
                 new MemoryBudget(TRACER_BUDGET_BYTES));
     }
@@ -138,6 +140,15 @@ public final class Cluster {
 
     public ClusterOptions getOptions() {
         return options;
+    }
+
+    public long getRetentionMillis() {
+        return retentionMillis;
+    }
+
+    /** A log node gets the new setting at its next start. */
+    public void setRetentionMillis(long retentionMillis) {
+        this.retentionMillis = retentionMillis;
     }
 
     /** Includes the groups that have yet to join. */

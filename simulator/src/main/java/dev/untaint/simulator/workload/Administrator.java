@@ -66,8 +66,13 @@ public final class Administrator {
     public void createRepair(LongFunction<Selector> createSelector, boolean isApplied, Consumer<Long> onCreated) {
         String idempotencyKey = "repair-" + getCreatedCount();
         submissionMillis.put(idempotencyKey, events.getMillis());
-        LongFunction<MetadataCommand> createCommand = timeMillis ->
-                new MetadataCommand.Create(createSelector.apply(timeMillis), isApplied, idempotencyKey, 0, timeMillis);
+        LongFunction<MetadataCommand> createCommand = timeMillis -> new MetadataCommand.Create(
+                createSelector.apply(timeMillis),
+                isApplied,
+                idempotencyKey,
+                0,
+                timeMillis,
+                cluster.getRetentionMillis());
         new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
     }
 

@@ -147,7 +147,14 @@ public final class RepairEndpoints {
                 "repair.create",
                 "",
                 details.toString(),
-                new MetadataCommand.Create(selector, criteria, request.apply, key, digest, nowMillis));
+                new MetadataCommand.Create(
+                        selector,
+                        criteria,
+                        request.apply,
+                        key,
+                        digest,
+                        nowMillis,
+                        services.replicas().getContext().retentionMillis()));
         Json.respond(context, Map.of("id", Long.toString(id)));
     }
 
