@@ -18,6 +18,8 @@ import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.Move;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
@@ -261,6 +263,23 @@ class FailoverTest {
 
         scenario.assertPromisesHold();
         assertThat(scenario.readField(added)).isEqualTo(new Value.Int(5));
+    }
+
+    @Test
+    void doesNotForwardACommandAgainThatHasRecordedARead() {
+        ShardNode.Instance owner =
+                cluster.listServingInstances(scenario.getShard(A).getInfo()).getFirst();
+        Program program = Program.createCommand(A, GET, new Instruction.Sleep(4_000), add(1));
+        ClientRequest request = scenario.getSimulation().getClients().submit(owner, USER, program);
+        scenario.runFor(500);
+        int nodeId = owner.nodeId();
+        Runnable heal = cluster.getNetwork().addPartition((sender, _) -> sender == nodeId);
+        scenario.runFor(2_000);
+        heal.run();
+
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(scenario.listDurableRecords(A, StreamRecord.Step.class)).hasSize(1);
+        scenario.assertPromisesHold();
     }
 
     private ServiceKey findKeyInGroup(int group) {

@@ -120,7 +120,8 @@ class ResumptionScheduleTest {
         scenario.waitUntil("the containment is in force", () -> responder.isInForce(USER));
         crashAndWipe(A);
 
-        assertThat(scenario.waitForOutcome(submitWithKey(createTransfer()))).isEqualTo(Outcome.PRINCIPAL_CONTAINED);
+        assertThat(scenario.waitForOutcome(submitWithKey(createTransfer())))
+                .isEqualTo(kind == Kind.CHILD ? Outcome.PRINCIPAL_CONTAINED : Outcome.OUTCOME_UNKNOWN);
         scenario.runFor(3 * SLEEP_MILLIS);
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(-1));
         responder.liftContainment(USER);

@@ -27,7 +27,7 @@ final class TestNode implements TransportListener {
     }
 
     void sendCall(int nodeId, long id, int paddingBytes) {
-        var call = new CallMessage.Forward(id, "key", "handler", "", TraceId.NONE, new byte[paddingBytes], null);
+        var call = new CallMessage.Forward(id, "key", "handler", "", TraceId.NONE, new byte[paddingBytes], null, false);
         loop.execute(() -> transport.send(nodeId, call));
     }
 

@@ -51,8 +51,8 @@ final class RequestForwarder {
     void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {
         ShardInfo owner = host.topology.findOwner(host.self.service(), request.key());
         if (owner == null) {
-            onResponse.accept(IngressResponse.createFailure(
-                    Outcome.UNAVAILABLE, "service " + host.self.service() + " is not part of the cluster"));
+            onResponse.accept(request.createRefusal(
+                    host.code, Outcome.UNAVAILABLE, "service " + host.self.service() + " is not part of the cluster"));
             return;
         } else if (host.topology.isRetired(owner.service())) {
             onResponse.accept(IngressResponse.createFailure(
@@ -62,14 +62,9 @@ final class RequestForwarder {
         HostedShard local = findHostedShard.apply(owner.id());
         if (local != null && local.shard.isServing()) {
             local.shard.submit(request, response -> {
-                if (response.output().outcome() == Outcome.UNAVAILABLE
-                        && mayRepeat(request, response.requestId())
-                        && !local.shard.isServing()
-                        && !local.isStopping()) {
-                    forward(
-                            request,
-                            owner.id(),
-                            onResponse); // The request has done nothing, and its shard may have moved.
+                if (mayRepeat(request, response) && !local.shard.isServing() && !local.isStopping()) {
+                    // Its shard may have moved.
+                    forward(response.requestId() == Ids.NONE ? request : request.markResent(), owner.id(), onResponse);
                 } else {
                     onResponse.accept(response);
                 }
@@ -78,15 +73,23 @@ final class RequestForwarder {
                 && local.isStopping()
                 && !local.shard.wasHandedOver()
                 && host.router.getNodeId(owner.id()) == host.self.nodeId()) {
-            onResponse.accept(IngressResponse.createFailure(Outcome.UNAVAILABLE, owner.getName() + " is stopping"));
+            onResponse.accept(request.createRefusal(host.code, Outcome.UNAVAILABLE, owner.getName() + " is stopping"));
         } else {
             forward(request, owner.id(), onResponse);
         }
     }
 
-    /** A command that has an id may have recorded reads, and a repetition would be a second request in the history. */
-    private static boolean mayRepeat(IngressRequest request, long requestId) {
-        return requestId == Ids.NONE || Ids.isQuery(requestId) || request.idempotencyKey() != null;
+    /**
+     * A command that has an id may have recorded reads. Without an idempotency key, a repetition would be a second
+     * request in the history.
+     */
+    private boolean mayRepeat(IngressRequest request, IngressResponse response) {
+        Outcome outcome = response.output().outcome();
+        if (outcome.isInterruption() && request.isKeyedCommand(host.code)) {
+            return true;
+        }
+        return outcome == Outcome.UNAVAILABLE
+                && (response.requestId() == Ids.NONE || Ids.isQuery(response.requestId()));
     }
 
     private void forward(IngressRequest request, int ownerId, Consumer<IngressResponse> onResponse) {
@@ -99,8 +102,8 @@ final class RequestForwarder {
             return;
         }
         if (!budget.hasCapacity(inputBytes)) {
-            onResponse.accept(IngressResponse.createFailure(
-                    Outcome.OVERLOADED, host.self.name() + " has too many requests in progress"));
+            onResponse.accept(request.createRefusal(
+                    host.code, Outcome.OVERLOADED, host.self.name() + " has too many requests in progress"));
             return;
         }
         forwardedCount++;

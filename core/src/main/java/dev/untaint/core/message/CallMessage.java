@@ -14,7 +14,7 @@ public sealed interface CallMessage extends ShardMessage {
     /** A message that the receiving shard answers. */
     sealed interface Request extends CallMessage {}
 
-    /** A client's request, on its way to the owner of its key. */
+    /** A client's request, on its way to the owner of its key. If {@code resent}, an earlier copy may have started. */
     @Tag(64)
     record Forward(
             long callId,
@@ -23,7 +23,8 @@ public sealed interface CallMessage extends ShardMessage {
             String principal,
             TraceId traceId,
             byte[] input,
-            @Nullable String idempotencyKey)
+            @Nullable String idempotencyKey,
+            boolean resent)
             implements Request {}
 
     /**

@@ -23,8 +23,13 @@ public sealed interface Op {
     @Tag(1)
     record GetAll() implements Op {}
 
+    /** An {@code implicit} one is no op of the handler. It stands for what a failed step observed through its adds. */
     @Tag(2)
-    record AtLeast(String field, long threshold, boolean result) implements FieldOp {}
+    record AtLeast(String field, long threshold, boolean result, boolean implicit) implements FieldOp {
+        public AtLeast(String field, long threshold, boolean result) {
+            this(field, threshold, result, false);
+        }
+    }
 
     /** A {@code set}, or a {@code delete} if {@code after} is absent. */
     @Tag(3)

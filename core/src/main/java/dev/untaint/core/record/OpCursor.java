@@ -10,7 +10,7 @@ import java.util.List;
  * compensation record appear as puts.
  *
  * <pre>
- * header byte: | after type (2) | before type, or result (2) | same field as before (1) | kind (3) |
+ * header byte: | after type, or implicit (2) | before type, or result (2) | same field as before (1) | kind (3) |
  * then the field, unless it is the previous operation's, and the other components in declaration order.
  * Child ids and effect ids are differences from the request id.
  * </pre>
@@ -87,7 +87,10 @@ public final class OpCursor {
         return switch (op) {
             case Op.Get _ -> Kind.GET.ordinal();
             case Op.GetAll _ -> Kind.GET_ALL.ordinal();
-            case Op.AtLeast atLeast -> Kind.AT_LEAST.ordinal() | (atLeast.result() ? 1 << BEFORE_SHIFT : 0);
+            case Op.AtLeast atLeast ->
+                Kind.AT_LEAST.ordinal()
+                        | (atLeast.result() ? 1 << BEFORE_SHIFT : 0)
+                        | (atLeast.implicit() ? 1 << AFTER_SHIFT : 0);
             case Op.Put put -> createWriteHeader(Kind.PUT, put.before(), put.after());
             case Op.Add add -> createWriteHeader(Kind.ADD, add.before(), Value.ABSENT);
             case Op.Apply apply -> createWriteHeader(Kind.APPLY, apply.before(), apply.after());
@@ -229,7 +232,7 @@ public final class OpCursor {
         return switch (getKind()) {
             case GET -> new Op.Get(field.toString(), number);
             case GET_ALL -> new Op.GetAll();
-            case AT_LEAST -> new Op.AtLeast(field.toString(), number, getResult());
+            case AT_LEAST -> new Op.AtLeast(field.toString(), number, getResult(), header >>> AFTER_SHIFT != 0);
             case PUT -> new Op.Put(field.toString(), before.decode(), after.decode());
             case ADD -> new Op.Add(field.toString(), before.decode(), number);
             case APPLY ->

@@ -8,12 +8,16 @@ import java.util.function.Consumer;
 
 /** A client's request that waits for the owner of its key. */
 public final class ForwardedRequest extends PendingReplies.Entry {
+    /** Its client may have sent an earlier attempt, which only the owner knows. */
+    private final boolean keyedCommand;
+
     private final IngressRequest request;
     private final Consumer<IngressResponse> onResponse;
 
     public ForwardedRequest(
             int ownerId, IngressRequest request, boolean command, Consumer<IngressResponse> onResponse) {
         super(ownerId, command, !command || request.idempotencyKey() != null);
+        keyedCommand = command && request.idempotencyKey() != null;
         this.request = request;
         this.onResponse = onResponse;
     }
@@ -47,11 +51,13 @@ public final class ForwardedRequest extends PendingReplies.Entry {
                 request.principal(),
                 request.traceId(),
                 request.input(),
-                request.idempotencyKey());
+                request.idempotencyKey(),
+                request.resent() || hasLostCommandAttempt());
     }
 
     @Override
     protected void fail(String reason) {
-        onResponse.accept(IngressResponse.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
+        onResponse.accept(
+                IngressResponse.createFailure(Outcome.ofInterruption(keyedCommand || mayHaveOutputs()), reason));
     }
 }

@@ -97,7 +97,8 @@ final class Ingress {
                         forward.principal(),
                         forward.traceId(),
                         forward.input(),
-                        forward.idempotencyKey()),
+                        forward.idempotencyKey(),
+                        forward.resent()),
                 response -> session.send(
                         senderNodeId,
                         new CallMessage.ForwardReply(
@@ -133,9 +134,9 @@ final class Ingress {
         }
         if (session.isDraining()) {
             onResponse.accept(
-                    IngressResponse.createFailure(Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
+                    request.createRefusal(context.code, Outcome.UNAVAILABLE, context.info.getName() + " is stopping"));
         } else if (!budget.hasCapacity(request.input().length)) {
-            refuse(onResponse, "too many requests in progress");
+            refuse(request, onResponse, "too many requests in progress");
         } else if (owner == null || owner.id() == context.info.id() || forwarded != null) {
             // The sender's layout may be newer than this shard's. If it is older, admission redirects the request.
             admit(request, handler, onResponse, forwarded);
@@ -164,9 +165,9 @@ final class Ingress {
         ConcurrencyLimiter limiter = limiters.computeIfAbsent(request.handler(), _ -> new ConcurrencyLimiter());
         limiter.tolerateBacklog(session.calls.holds.getRecoveryEndMillis());
         if (saturation != null) {
-            refuse(onResponse, saturation);
+            refuse(request, onResponse, saturation);
         } else if (!limiter.tryAcquire()) {
-            refuse(onResponse, "more requests than it can complete in time");
+            refuse(request, onResponse, "more requests than it can complete in time");
         } else {
             context.count(Counter.REQUESTS_ADMITTED);
             budget.countRequest(1, request.input().length);
@@ -182,14 +183,19 @@ final class Ingress {
                     request.input(),
                     handler.query());
             if (request.idempotencyKey() != null && !handler.query()) {
-                call.setIdempotencyKey(request.idempotencyKey());
+                call.setIdempotencyKey(request.idempotencyKey(), request.resent());
             }
             session.calls.runner.startRoot(call);
         }
     }
 
-    private void refuse(Consumer<IngressResponse> onResponse, String reason) {
+    private void refuse(IngressRequest request, Consumer<IngressResponse> onResponse, String reason) {
         context.count(Counter.REQUESTS_OVERLOADED);
-        onResponse.accept(IngressResponse.createFailure(Outcome.OVERLOADED, context.info.getName() + " has " + reason));
+        boolean mayHaveRun = request.idempotencyKey() != null
+                && request.isKeyedCommand(context.code)
+                && session.calls.resumption.mayHaveStarted(
+                        request.idempotencyKey(), request.principal(), request.key(), request.handler());
+        onResponse.accept(IngressResponse.createFailure(
+                mayHaveRun ? Outcome.OUTCOME_UNKNOWN : Outcome.OVERLOADED, context.info.getName() + " has " + reason));
     }
 }

@@ -8,14 +8,30 @@ import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.step.StepException;
 import org.jspecify.annotations.Nullable;
 
-/** A client's request for a key of this shard's service. {@code principal} is empty if there is none. */
+/**
+ * A client's request for a key of this shard's service.
+ *
+ * @param principal empty if there is none
+ * @param resent the cluster, not the client, repeats a request that may have started, so it never starts a new run
+ */
 public record IngressRequest(
         String key,
         String handler,
         String principal,
         TraceId traceId,
         byte[] input,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        boolean resent) {
+    public IngressRequest(
+            String key,
+            String handler,
+            String principal,
+            TraceId traceId,
+            byte[] input,
+            @Nullable String idempotencyKey) {
+        this(key, handler, principal, traceId, input, idempotencyKey, false);
+    }
+
     public IngressRequest(String key, String handler, String principal, TraceId traceId, byte[] input) {
         this(key, handler, principal, traceId, input, null);
     }
@@ -35,5 +51,21 @@ public record IngressRequest(
                     Outcome.INVALID_REQUEST, "service " + service + " has no public handler " + handler);
         }
         return info;
+    }
+
+    public IngressRequest markResent() {
+        return new IngressRequest(key, handler, principal, traceId, input, idempotencyKey, true);
+    }
+
+    public boolean isKeyedCommand(ServiceCode code) {
+        return idempotencyKey != null && code.findHandler(handler) instanceof HandlerInfo info && !info.query();
+    }
+
+    /**
+     * Returns the response of a process that cannot see the journal of the request's key. {@code outcome} promises that
+     * the request has written nothing, which an earlier attempt with its idempotency key may have done.
+     */
+    public IngressResponse createRefusal(ServiceCode code, Outcome outcome, String reason) {
+        return IngressResponse.createFailure(isKeyedCommand(code) ? Outcome.OUTCOME_UNKNOWN : outcome, reason);
     }
 }

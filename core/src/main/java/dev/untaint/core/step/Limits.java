@@ -2,6 +2,7 @@ package dev.untaint.core.step;
 
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The limits on input.
@@ -98,6 +99,8 @@ public record Limits(
 
     public void checkInput(String kind, byte[] input) {
         check(kind, input.length, "max_request_body_bytes", maxInputBytes);
+        // Even the record of a failed step holds its call's input.
+        check(kind, input.length, "max_step_bytes", MAX_STEP_BYTES);
     }
 
     /** Throws {@link StepException} unless {@code amount} is between 0 and {@code limit}. */
@@ -109,6 +112,10 @@ public record Limits(
             throw new StepException(
                     Outcome.INVALID_REQUEST, kind + " exceeds the limit " + limitName + ": " + amount + " > " + limit);
         }
+    }
+
+    static long countUtf8Bytes(String name) {
+        return name.getBytes(StandardCharsets.UTF_8).length;
     }
 
     /** Returns what {@code value} counts against the limits. */

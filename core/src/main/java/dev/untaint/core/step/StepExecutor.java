@@ -6,11 +6,9 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,33 +67,9 @@ public final class StepExecutor implements StepContext {
         return ops;
     }
 
-    /**
-     * Returns what a failed step observed of the state before it. An add counts as a get, and so does a read that
-     * followed an operation. What followed the step's own set or delete observed nothing.
-     */
+    /** Returns what a failed step observed of the state before it. */
     public synchronized List<Op> getObservations() {
-        List<Op> observations = new ArrayList<>();
-        Set<String> replacedFields = new HashSet<>();
-        Set<String> addedFields = new HashSet<>();
-        Set<String> appliedFields = new HashSet<>();
-        for (Op op : ops) {
-            switch (op) {
-                case Op.Put put -> replacedFields.add(put.field());
-                case Op.Apply apply -> appliedFields.add(apply.field());
-                case Op.FieldOp read
-                when replacedFields.contains(read.field()) || addedFields.contains(read.field()) -> {}
-                case Op.Add add -> {
-                    addedFields.add(add.field());
-                    observations.add(new Op.Get(add.field(), key.getVersion(add.field())));
-                }
-                case Op.AtLeast read
-                when appliedFields.contains(read.field()) ->
-                    observations.add(new Op.Get(read.field(), key.getVersion(read.field())));
-                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> observations.add(op);
-                case Op.Send _, Op.Emit _ -> {}
-            }
-        }
-        return observations;
+        return Observations.listObservations(ops, key);
     }
 
     public synchronized boolean hasReadTime() {
@@ -204,7 +178,7 @@ public final class StepExecutor implements StepContext {
             Value before = readValue(field);
             Op.Apply op = new Op.Apply(
                     field, before, operation, argument, applyOperation(field, operation, before, argument));
-            return addWrite(op, operation.length() + Limits.getValueBytes(argument));
+            return addWrite(op, Limits.countUtf8Bytes(operation) + Limits.getValueBytes(argument));
         });
     }
 
@@ -213,7 +187,12 @@ public final class StepExecutor implements StepContext {
         return runCommandOp(() -> {
                     sink.checkSend(service, childKey, handler, input);
                     Op.Send op = new Op.Send(createId(delayMillis), service, childKey, handler, input, delayMillis);
-                    return addOp(op, (long) service.length() + childKey.length() + handler.length() + input.length);
+                    return addOp(
+                            op,
+                            Limits.countUtf8Bytes(service)
+                                    + Limits.countUtf8Bytes(childKey)
+                                    + Limits.countUtf8Bytes(handler)
+                                    + input.length);
                 })
                 .childId();
     }
@@ -224,7 +203,7 @@ public final class StepExecutor implements StepContext {
             limits.checkInput("payload", payload);
             Op.Emit op = countOp(
                     new Op.Emit(createId(delayMillis), type, payload, delayMillis),
-                    (long) type.length() + payload.length);
+                    Limits.countUtf8Bytes(type) + payload.length);
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
                 return replacementId;
@@ -273,7 +252,10 @@ public final class StepExecutor implements StepContext {
             return parameters.operations().applyOperation(operation, before, argument);
         } catch (RuntimeException | Error error) {
             observeField(field);
-            throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " failed: " + error);
+            // The exception's own message may hold the stored value, which the client must not see.
+            throw new StepException(
+                    Outcome.HANDLER_FAILED,
+                    "operation " + operation + " failed: " + error.getClass().getName());
         }
     }
 

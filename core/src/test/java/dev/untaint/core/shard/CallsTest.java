@@ -103,7 +103,11 @@ class CallsTest extends ShardFixture {
         submit("k", "increment");
         assertThat(getOutcome(submit("k", "fail"))).isEqualTo(Outcome.HANDLER_FAILED);
         assertThat(getSteps().getLast().ops())
-                .containsExactly(new Op.AtLeast("guard", 3, false), new Op.Get("n", FIRST_STEP_POSITION));
+                .containsExactly(
+                        new Op.AtLeast("guard", 3, false),
+                        new Op.AtLeast("n", Long.MIN_VALUE, true, true),
+                        new Op.AtLeast("n", 2, false, true),
+                        new Op.Get("n", FIRST_STEP_POSITION));
         assertValue("k", 1);
         assertThat(service.executions).isEmpty();
     }

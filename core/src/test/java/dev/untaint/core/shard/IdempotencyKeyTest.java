@@ -11,6 +11,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.call.PendingReplies;
 import dev.untaint.core.step.StepResult;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -193,6 +194,76 @@ class IdempotencyKeyTest extends ShardFixture {
 
         restartAfter(24 * HOUR_MILLIS);
         assertThat(countJournalEntries()).isZero();
+    }
+
+    @Test
+    void commandThatItsForwarderResendsDoesNotRunAnewAfterItWasUndone() {
+        pay();
+        crashAfterNextAppend();
+        undoLastCommand();
+        receiveFromRemote(new CallMessage.Forward(1, "k", "pay", "alice", TraceId.NONE, NO_INPUT, "key", true));
+        advance(200);
+        assertThat(takeMessage(CallMessage.ForwardReply.class).outcome()).isEqualTo(Outcome.REQUEST_UNDONE);
+        assertThat(getSteps()).hasSize(1);
+    }
+
+    @Test
+    void forwarderMarksWhatItResendsAndPromisesNothingAboutEarlierAttempts() {
+        List<CallMessage> messages = new ArrayList<>();
+        var replies = new PendingReplies(
+                process, 10_000, () -> messages.size() + 1L, (_, message) -> messages.add(message), () -> topology);
+        var request = new IngressRequest("k", "pay", "alice", TraceId.NONE, NO_INPUT, "key");
+        replies.start(new ForwardedRequest(REMOTE, request, true, _ -> {}));
+        replies.onOwnerChanged(REMOTE);
+        replies.onProbeReply(REMOTE);
+        assertThat(messages)
+                .filteredOn(CallMessage.Forward.class::isInstance)
+                .extracting("resent")
+                .containsExactly(false, true);
+
+        PendingResponse held = new PendingResponse();
+        replies.onUnresponsive(REMOTE);
+        replies.start(new ForwardedRequest(REMOTE, request, true, held::complete));
+        replies.failEntries(_ -> true, "is unreachable");
+        assertThat(getOutcome(held)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void repetitionThatWaitsInVainForTheRunningCommandHasAnUnknownOutcome() {
+        service.define("pay", createAdd(1, new StepResult.Sleep(20_000)), _ -> DONE);
+        pay();
+        PendingResponse repeated = pay();
+        advance(11_000);
+        assertThat(getOutcome(repeated)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void overloadRefusesOnlyCommandsThatHaveNotStarted() {
+        pay();
+        advance(200);
+        service.define("query-sleep", _ -> SLEEP, _ -> DONE);
+        for (int count = 0; count < 8; count++) {
+            submit("k", "query-sleep", "alice", new byte[8 << 20], "ignored");
+        }
+        assertThat(getOutcome(submit("k", "pay", "alice", new byte[1 << 20], "other")))
+                .isEqualTo(Outcome.OVERLOADED);
+        assertThat(getOutcome(submit("k", "pay", "alice", new byte[1 << 20], "key")))
+                .isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void commandThatRethrowsARecordedOutageEndsAndIsListed() {
+        StepResult rethrow = new StepResult.Fail(Outcome.UNAVAILABLE, "remote does not answer");
+        service.define(
+                "pay",
+                createAdd(1, createCall("remote", "r", "query")),
+                _ -> createCall("local", "count", "increment"),
+                _ -> rethrow);
+        PendingResponse first = pay();
+        advance(11_000);
+        assertThat(getOutcome(first)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        assertThat(shard.getMetrics().interruptedChildren()).isOne();
+        assertValue("count", 1);
     }
 
     private void restartAfter(long millis) {

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import static dev.untaint.core.shard.FakeService.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
@@ -88,6 +89,27 @@ class StepLimitsTest extends ShardFixture {
             assertSuccess(step -> step.put(field, Value.ABSENT));
         }
         assertSuccess(step -> step.add("new", 1));
+    }
+
+    @Test
+    void messageOfAnOperationsExceptionIsNotInTheResponse() {
+        assertSuccess(step -> step.add("n", 1));
+        assertThat(getBody(runStep(step -> step.apply("n", "append", createValue(1)))))
+                .isEqualTo("operation append failed: java.lang.ClassCastException");
+    }
+
+    @Test
+    void recordSizeCountsTheKeysOfSendsInUtf8() {
+        restartWithLimits(UNLIMITED, UNLIMITED, UNLIMITED, 500);
+        assertSuccess(step -> step.send("remote", "e".repeat(300), "increment", NO_INPUT, 0));
+        assertFailure(step -> step.send("remote", "é".repeat(300), "increment", NO_INPUT, 0), "max_step_bytes");
+    }
+
+    @Test
+    void inputThatNoRecordCanHoldIsRefusedWhateverTheSettingIs() {
+        Limits limits = new Limits(1, 1, Integer.MAX_VALUE, 1, 1, 1);
+        assertThatThrownBy(() -> limits.checkInput("input", new byte[Limits.MAX_STEP_BYTES + 1]))
+                .hasMessageContaining("max_step_bytes");
     }
 
     private void restartWithLimits(int fieldsPerKey, int valueBytes, int scanBytes, int stepBytes) {

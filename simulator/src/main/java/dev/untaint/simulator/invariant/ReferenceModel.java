@@ -125,7 +125,7 @@ public final class ReferenceModel {
         };
     }
 
-    /** A limit justifies a failure. It does not demand one, since a repair may leave a key beyond its limits. */
+    /** A limit or an abort justifies a failure. It does not demand one, since a repair may leave a key beyond its limits. */
     private boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {
         Map<String, Value> fields = new TreeMap<>(initialFields);
         long recordBytes = 0;
@@ -137,7 +137,7 @@ public final class ReferenceModel {
             boolean exceedsLimit = recordBytes > limits.maxStepBytes()
                     || fields.size() > Math.max(limits.maxFieldsPerKey(), initialFields.size());
             if (!expected.equals(access.result())
-                    && !(exceedsLimit && access.result().equals(ExecutedStep.FAILED))) {
+                    && !((exceedsLimit || step.wasAborted()) && access.result().equals(ExecutedStep.FAILED))) {
                 return false;
             }
         }

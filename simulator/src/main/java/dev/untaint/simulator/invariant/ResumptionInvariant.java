@@ -6,6 +6,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.ExecutedStep;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +34,7 @@ final class ResumptionInvariant implements Invariant {
         Map<StepId, StreamRecord.Step> steps = new HashMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             if (!step.callPath().equals(Rerun.SENDER_PATH)
+                    && !ExecutedStep.isAborted(step)
                     && steps.put(
                                     new StepId(
                                             step.request().id(),

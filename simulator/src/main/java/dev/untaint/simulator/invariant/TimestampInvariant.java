@@ -5,6 +5,7 @@ import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Suspension;
 import dev.untaint.core.record.Timestamps;
+import dev.untaint.simulator.workload.ExecutedStep;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +46,13 @@ final class TimestampInvariant implements Invariant {
                     .computeIfAbsent(step.request().id(), _ -> new ArrayList<>())
                     .add(step);
         });
-        stepsByRequest.values().forEach(steps -> checkCalls(steps, report));
+        stepsByRequest
+                .values()
+                .forEach(steps -> checkCalls(
+                        steps.stream()
+                                .filter(step -> !ExecutedStep.isAborted(step))
+                                .toList(),
+                        report));
     }
 
     /** The recorded replies tell between which records of its caller a callee ran. */

@@ -67,7 +67,11 @@ public final class CallRegistry {
                 unexplainedRecords.add(durable);
             } else {
                 steps.getFirst().setRecord(durable);
-                durableStepsByCall.computeIfAbsent(id, _ -> new ArrayList<>()).add(steps.getFirst());
+                if (!steps.getFirst().wasAborted()) {
+                    durableStepsByCall
+                            .computeIfAbsent(id, _ -> new ArrayList<>())
+                            .add(steps.getFirst());
+                }
                 durableSteps.add(steps.removeFirst());
             }
         }

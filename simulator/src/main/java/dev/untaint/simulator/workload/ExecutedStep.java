@@ -1,5 +1,7 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import java.util.ArrayList;
@@ -47,6 +49,19 @@ public final class ExecutedStep {
 
     public long getDurableTimestamp() {
         return record == null ? DurableState.NEVER : record.timestamp();
+    }
+
+    public boolean wasAborted() {
+        return record != null && record.record() instanceof StreamRecord.Step step && isAborted(step);
+    }
+
+    /** Returns whether {@code step} has only the reads of an aborted step, which a resumable call runs again. */
+    public static boolean isAborted(StreamRecord.Step step) {
+        return step.ops().stream()
+                        .allMatch(op -> op instanceof Op.Get || op instanceof Op.GetAll || op instanceof Op.AtLeast)
+                && step.details().incomplete()
+                && step.details().resumePoint() == null
+                && step.details().callOutcome() == null;
     }
 
     void setRecord(DurableRecord record) {

@@ -142,13 +142,16 @@ public final class Admission {
             parts.runner.redirect(call, context.topology.followSplits(context.info.id(), call.key));
         } else if (parts.handover.holdsCall(call)) {
             parked.add(call);
-        } else if (parts.policy.refusesCall(call)) {
-            context.count(Counter.REQUESTS_CONTAINED);
-            parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "an administrator has contained the principal");
         } else if (call.childDueMillis != 0 && call.stepCount == 0 && parts.effects.holds.holdsChild(call.request)) {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
         } else if (call.attempt != null && !call.attempt.loaded && !parts.resumption.loadJournal(call, call.attempt)) {
             parked.add(call);
+        } else if (parts.policy.refusesCall(call)) {
+            context.count(Counter.REQUESTS_CONTAINED);
+            parts.runner.abort(
+                    call,
+                    call.mayFollowEarlierAttempt() ? Outcome.OUTCOME_UNKNOWN : Outcome.PRINCIPAL_CONTAINED,
+                    "an administrator has contained the principal");
         } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands())) {
             parts.holds.beginHold(call, nowMillis);
             parked.add(call);

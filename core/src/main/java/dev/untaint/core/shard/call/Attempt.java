@@ -4,7 +4,9 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.step.CallOutput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,28 @@ final class Attempt {
 
     long lastStepMillis;
 
+    /** The cluster has repeated this attempt of a client's command. The client has not. */
+    boolean resent;
+
+    /** The next or running step gets the failure of an outage that no journal has, so another attempt may not. */
+    boolean hasUnrecordedOutage;
+
+    /** A step has got {@link Outcome#UNAVAILABLE} as a reply. */
+    private boolean hasUnavailableReply;
+
     Attempt(CallOwner owner) {
         this.owner = owner;
+    }
+
+    /** Takes the replies that a step gets, in its first run or a later one. */
+    void observeReplies(List<CallOutput> replies) {
+        for (CallOutput reply : replies) {
+            hasUnavailableReply |= reply.outcome() == Outcome.UNAVAILABLE;
+        }
+    }
+
+    /** Returns whether each further attempt would get a recorded outage, and no other reply that could change. */
+    boolean repeatsRecordedOutage() {
+        return hasUnavailableReply && !hasUnrecordedOutage;
     }
 }

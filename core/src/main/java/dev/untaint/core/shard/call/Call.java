@@ -160,8 +160,9 @@ public final class Call {
     }
 
     /** Makes the root call of a client's command resumable. */
-    public void setIdempotencyKey(String idempotencyKey) {
+    public void setIdempotencyKey(String idempotencyKey, boolean resent) {
         attempt = new Attempt(CallOwner.Client.create(idempotencyKey, request.principal(), key, handler, input));
+        attempt.resent = resent;
     }
 
     StepParameters.Mode getMode() {
@@ -187,6 +188,13 @@ public final class Call {
     /** Returns false only if the subtree's steps so far, and all its running callees, write, send and emit nothing. */
     boolean mayHaveOutputs() {
         return outputSourceCount > 0;
+    }
+
+    /** Returns whether the call is a client's attempt that has yet to take over, or to rule out, an earlier one. */
+    boolean mayFollowEarlierAttempt() {
+        return attempt != null
+                && attempt.owner instanceof CallOwner.Client
+                && (!attempt.loaded || attempt.entry != null);
     }
 
     boolean isInChildRequest() {

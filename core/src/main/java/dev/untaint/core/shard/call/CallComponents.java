@@ -25,6 +25,7 @@ public final class CallComponents {
     public final KeyHandover handover;
     public final PolicyFollower policy;
     public final RequestEndReporter endReporter;
+    public final Resumption resumption;
 
     final SessionScope session;
     final ShardContext context;
@@ -35,7 +36,6 @@ public final class CallComponents {
     final Confirmations confirmations;
     final StepRecorder recorder;
     final CallJournal journal;
-    final Resumption resumption;
 
     private final KeyedCommandExpiry keyExpiry;
 

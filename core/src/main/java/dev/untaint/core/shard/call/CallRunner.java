@@ -79,10 +79,11 @@ public final class CallRunner {
         call.step = step;
         call.stepCount++;
         call.transcript.endSuspension(call.callOutputs);
-        call.callOutputs = List.of();
         if (call.attempt != null) {
             call.attempt.lastStepMillis = step.startMillis;
+            call.attempt.observeReplies(call.callOutputs);
         }
+        call.callOutputs = List.of();
         getExecution(call).resume(step.executor);
     }
 
@@ -109,14 +110,15 @@ public final class CallRunner {
             call.executionEnded = true;
         }
         StepException failure = step.executor.getFailure();
-        if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
+        if (step.executor.getStoreError() instanceof RuntimeException error) {
             // The shard failed, not the handler. Nothing is recorded, so a child request is delivered again.
-            abort(call, failure.toOutput());
-            session.onStoreError(step.executor.getStoreError());
+            abortOnStoreError(call, error);
+        } else if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
+            abortStep(step, String.valueOf(failure.getMessage()));
         } else if (result instanceof StepResult.Defer(String reason)) {
             abort(call, Outcome.UNAVAILABLE, reason);
-        } else if (failure == null && isRepeatableFailure(call, result)) {
-            abort(call, Outcome.UNAVAILABLE, "handler " + call.handler + " needs a service that is unavailable");
+        } else if (failure == null && result instanceof StepResult.Fail fail && isRepeatableFailure(call, fail)) {
+            abortStep(step, fail.message());
         } else if (call.query && call.epoch < parts.repair.getEpoch()) {
             restartQuery(call, parts.repair.getEpoch());
         } else {
@@ -138,17 +140,38 @@ public final class CallRunner {
     }
 
     /** Returns whether an outage has failed a call that its client can complete by repeating the idempotency key. */
-    private static boolean isRepeatableFailure(Call call, StepResult result) {
+    private static boolean isRepeatableFailure(Call call, StepResult.Fail fail) {
         return call.attempt != null
                 && !call.isInChildRequest()
-                && result instanceof StepResult.Fail fail
                 && fail.outcome() == Outcome.UNAVAILABLE
+                && !call.attempt.repeatsRecordedOutage()
                 && (!call.isRoot() || call.mayHaveOutputs());
+    }
+
+    /**
+     * Aborts a call in a step whose failure may depend on what it has read. The caller learns of it only once those
+     * reads are durable. A child request's caller never does: the step runs again.
+     */
+    private void abortStep(ActiveStep step, String reason) {
+        Call call = step.call;
+        if (call.query || call.isInChildRequest()) {
+            abort(call, Outcome.UNAVAILABLE, reason);
+            return;
+        }
+        step.executor.close();
+        abortExecution(call);
+        call.enterState(Call.State.WAITING);
+        recorder.recordAbortedStep(step);
+        parts.admission.releaseStep(step);
+        parts.confirmations.awaitSubtree(call, () -> abort(call, Outcome.UNAVAILABLE, reason));
     }
 
     private void commitStep(ActiveStep step, boolean hasOutputs, StepResult result, @Nullable CallOutput output) {
         step.call.outputSourceCount += hasOutputs || canBeResubmitted(step.call, output) ? 1 : 0;
         step.call.committed = true;
+        if (step.call.attempt != null) {
+            step.call.attempt.hasUnrecordedOutage = false;
+        }
         recorder.commit(step, result, output);
         parts.admission.releaseStep(step);
         if (output != null) {
@@ -211,6 +234,9 @@ public final class CallRunner {
             parts.confirmations.awaitAll(
                     call,
                     () -> await.start().accept(session.guard(event -> {
+                        if (call.attempt != null) {
+                            call.attempt.hasUnrecordedOutage = event.outcome() == Outcome.UNAVAILABLE;
+                        }
                         call.callOutputs = List.of(event);
                         parts.admission.requestStep(call);
                     })));
@@ -305,12 +331,14 @@ public final class CallRunner {
         }
     }
 
-    /** An abort reveals nothing that the call has read, so its response waits for nothing. */
+    /** The response waits for nothing, so a failure that depends on a step's reads needs {@link #abortStep}. */
     private void abort(Call call, CallOutput output) {
         if (!call.hasEnded()) {
             call.aborted = true;
             boolean unknown = output.outcome() == Outcome.UNAVAILABLE
-                    && (call.mayHaveOutputs() || (call.committed && call.attempt != null));
+                    && (call.mayHaveOutputs()
+                            || (call.committed && call.attempt != null)
+                            || call.mayFollowEarlierAttempt());
             end(call, unknown ? new CallOutput(Outcome.OUTCOME_UNKNOWN, output.body()) : output);
         }
     }
@@ -389,10 +417,12 @@ public final class CallRunner {
                             && ((fenced && !call.query) || parts.admission.isDelayingCalls(step)))) {
                 context.count(Counter.CALLS_TIMED_OUT);
                 parts.holds.addTimeout(call);
-                abort(
-                        call,
-                        Outcome.UNAVAILABLE,
-                        "a call on " + context.info.getName() + " timed out " + describeWait(call));
+                String reason = "a call on " + context.info.getName() + " timed out " + describeWait(call);
+                if (step != null && call.getState() == Call.State.RUNNING) {
+                    abortStep(step, reason);
+                } else {
+                    abort(call, Outcome.UNAVAILABLE, reason);
+                }
             } else if (call.keepAliveMillis == 0) {
                 call.keepAliveMillis = nowMillis + timeoutMillis / 4;
             } else if (nowMillis >= call.keepAliveMillis) {

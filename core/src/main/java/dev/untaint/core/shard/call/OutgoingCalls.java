@@ -13,6 +13,7 @@ import dev.untaint.core.step.StepException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,7 @@ public final class OutgoingCalls {
         @Override
         void onTimeout(String reason) {
             if (target.queryHandler()) {
+                Objects.requireNonNull(caller.attempt).hasUnrecordedOutage = true;
                 complete(join, index, CallOutput.createFailure(Outcome.UNAVAILABLE, reason));
             } else {
                 parts.runner.abort(caller, Outcome.UNAVAILABLE, reason);

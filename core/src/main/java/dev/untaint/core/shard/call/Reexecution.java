@@ -44,6 +44,7 @@ final class Reexecution {
         final StepExecutor executor;
 
         Step(StreamRecord.Step record, int suspensionIndex, List<CallOutput> replies) {
+            attempt.observeReplies(replies);
             this.record = record;
             this.suspensionIndex = suspensionIndex;
             recorded = new RecordedStep(hasRecord() ? record : null);

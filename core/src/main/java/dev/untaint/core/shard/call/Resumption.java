@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * gets its recorded output. Attempts of one call run one after another. Each passes {@link Admission} first, so a
  * lease, a split, a containment and a repair apply to it as to any step. Owner thread only.
  */
-final class Resumption {
+public final class Resumption {
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
     /** Takes the place of a handler that cannot go on. */
@@ -57,6 +57,20 @@ final class Resumption {
 
     boolean isActive(CallId id, CallOwner owner) {
         return activeKeys.contains(createActiveKey(id, owner));
+    }
+
+    /** Returns false only if no command with this idempotency key has recorded a step, or is running. */
+    public boolean mayHaveStarted(String idempotencyKey, String principal, String key, String handler) {
+        if (!session.isServing(context.getMonotonicMillis()) || !context.ownsKey(key)) {
+            return true;
+        }
+        CallOwner.Client client = CallOwner.Client.create(idempotencyKey, principal, key, handler, new byte[0]);
+        try {
+            return activeKeys.contains(new CallJournal.KeyDigest(client)) || parts.journal.findCommand(client) != null;
+        } catch (RuntimeException error) {
+            session.onStoreError(error);
+            return true;
+        }
     }
 
     private static Object createActiveKey(CallId id, CallOwner owner) {
@@ -110,7 +124,7 @@ final class Resumption {
             return false;
         }
         if (attempt.owner instanceof CallOwner.Client) {
-            if (output != null && output.outcome() == Outcome.UNAVAILABLE) {
+            if (output != null && output.outcome() == Outcome.UNAVAILABLE && !attempt.resent) {
                 // That run has written nothing, so this one replaces it.
                 KeyedRun run = Objects.requireNonNull(stored.keyedRun());
                 attempt.abortedRunId = run.followsAbortedRun() ? run.firstRequestId() : Ids.NONE;
@@ -162,14 +176,14 @@ final class Resumption {
 
     /**
      * Takes the result of the lookup of a repeated command. Returns true if a cutover has aborted the command, and the
-     * call now runs it anew.
+     * call now runs it anew, which only its client can ask for.
      */
     boolean restartIfAborted(Call call, boolean undone) {
         Attempt attempt = call.attempt;
         if (attempt == null || attempt.ownRequest == null || attempt.entry == null) {
             return false;
         }
-        if (undone && attempt.entry.call().output() == null) {
+        if (undone && attempt.entry.call().output() == null && !attempt.resent) {
             attempt.abortedRunId = Objects.requireNonNull(call.keyedRun).firstRequestId();
             attempt.entry = null;
             call.request = attempt.ownRequest;

@@ -80,6 +80,41 @@ final class StepRecorder {
         }
     }
 
+    /**
+     * Records what a command's step has observed before its abort. The record is in no journal, so a resumable call runs
+     * the step again. The key must still be locked.
+     */
+    void recordAbortedStep(ActiveStep step) {
+        Call call = step.call;
+        List<Op> observations = step.executor.getObservations();
+        // A request that is aborted in its first step has no record, and nothing to undo.
+        if (trackingEnabled && !observations.isEmpty() && !(call.isRoot() && call.transcript.recordCount == 0)) {
+            codeVersions.recordIfChanged();
+            call.readPosition = session.stream.append(new StreamRecord.Step(
+                    call.request,
+                    call.path,
+                    call.key,
+                    call.handler,
+                    step.getTimeMillis(),
+                    call.epoch,
+                    observations,
+                    null,
+                    0,
+                    null,
+                    session.clock.createTimestamp(step.getTimeMillis()),
+                    new StepDetails(
+                            call.transcript.stepIndex,
+                            null,
+                            List.of(),
+                            true,
+                            null,
+                            null,
+                            List.of(),
+                            call.keyedRun,
+                            null)));
+        }
+    }
+
     private void commitCommandStep(ActiveStep step, List<Op> stepOps, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
         boolean resumable = call.attempt != null;

@@ -20,7 +20,7 @@ public final class HistoryJson {
     private long formattedMillis = -1;
     private String formattedTime = "";
 
-    /** {@code detailed} adds steps without ops, compensations, earlier values, and the targets of sends and effects. */
+    /** {@code detailed} adds steps without ops, implicit ops, compensations, earlier values, and the targets of sends and effects. */
     public HistoryJson(JsonGenerator json, Topology topology, boolean detailed) {
         this.detailed = detailed;
         this.json = json;
@@ -95,7 +95,9 @@ public final class HistoryJson {
         }
         json.writeArrayPropertyStart("ops");
         for (Op op : step.ops()) {
-            writeOpObject(op);
+            if (detailed || !(op instanceof Op.AtLeast check && check.implicit())) {
+                writeOpObject(op);
+            }
         }
         json.writeEndArray();
         Json.endLine(json);
@@ -139,6 +141,8 @@ public final class HistoryJson {
     private void writeOpDetails(Op op) {
         if (op instanceof Op.Write write) {
             Json.writeValue(json, "before", write.before());
+        } else if (op instanceof Op.AtLeast check && check.implicit()) {
+            json.writeBooleanProperty("implicit", true);
         } else if (op instanceof Op.Send send) {
             json.writeStringProperty("service", send.service())
                     .writeStringProperty("key", send.key())
