@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
+import dev.untaint.client.RepairStatus;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
@@ -198,6 +199,86 @@ class ContainAndResubmitTest {
 
         assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);
         assertThat(readFields("s1", "m").path("count").asInt()).isEqualTo(1);
+
+        // The failed request is undone, so it is not offered again. A retry from the stale file loses nothing either.
+        Path currentIds = directory.resolve("failed-again.txt");
+        assertThat(run("repair", "resubmit", repairId, "--status", "--failed-ids", currentIds)
+                        .out())
+                .contains("See their resubmissions: " + retryId);
+        assertThat(currentIds).isEmptyFile();
+        String staleId =
+                runForJson("repair", "plan", "--ids-file", failedIds).path("id").asString();
+        run("repair", "apply", staleId).requireSuccess();
+        run("repair", "resubmit", staleId, "--retry-failed").requireSuccess();
+        assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);
+    }
+
+    @Test
+    void marksAForgeryThatAnEarlierRepairUndidAsTainted() throws Exception {
+        call("fraud", "t", createSet("rate", 99)).requireSuccess();
+        call("accomplice", "t", GET_RATE, createAdd("points", 1_000)).requireSuccess();
+        String repairId = planRepair("fraud");
+        run("repair", "apply", repairId).requireSuccess();
+
+        run("repair", "apply", planRepair("accomplice")).requireSuccess();
+
+        assertThat(run("repair", "resubmit", repairId).requireSuccess()).containsPattern("skipped: marked +2\n");
+        assertThat(readFields("s0", "t")).isEmpty();
+    }
+
+    @Test
+    void selectsAResubmittedRequestLikeItsOriginal() throws Exception {
+        call("cheat", "x", createSet("rate", 99)).requireSuccess();
+        call("clerk", "x", GET_RATE, createAdd("cents", 700)).requireSuccess();
+        String repairId = planRepair("cheat");
+        run("repair", "apply", repairId).requireSuccess();
+        run("repair", "resubmit", repairId).requireSuccess();
+        JsonNode row = admin.getList(AdminClient.getResubmissionPath(repairId) + "/requests?status=completed")
+                .getFirst();
+        List<String> originalIds = List.of(row.path("original_request_id").asString());
+        List<String> newIds = List.of(row.path("request_id").asString());
+
+        assertMarkedCount(1, Map.of("principal", "clerk"));
+        assertMarkedCount(1, Map.of("request_ids", originalIds));
+        assertMarkedCount(0, Map.of("principal", "clerk", "service", "s1"));
+        assertMarkedCount(0, Map.of("principal", "clerk", "exclude", Map.of("request_ids", newIds)));
+        assertMarkedCount(0, Map.of("principal", "clerk", "exclude", Map.of("request_ids", originalIds)));
+    }
+
+    private static void assertMarkedCount(int expectedCount, Map<String, ?> selector) throws InterruptedException {
+        Map<String, ?> body = Map.of("selector", selector);
+        String id = admin.post("/v1/repairs", body).path("id").asString();
+        assertThat(admin.awaitRepair(id, RepairStatus::isPlanned).getMarkedRequests())
+                .as("marked by %s", selector)
+                .isEqualTo(expectedCount);
+        assertThat(admin.post("/v1/selections", body).path("matched_requests").asInt())
+                .as("matched by %s", selector)
+                .isEqualTo(expectedCount);
+        admin.cancelRepair(id);
+    }
+
+    @Test
+    void countsADelayedChildThatFailsAfterTheResubmissionIsDone() throws Exception {
+        call("crook", "d", createSet("rate", 99)).requireSuccess();
+        // The child adds to a field that is full, whenever it runs.
+        call("owner", "delayed", createAdd("count", Long.MAX_VALUE)).requireSuccess();
+        List<?> ops = List.of(createAdd("count", 1));
+        call(
+                        "user",
+                        "d",
+                        GET_RATE,
+                        Map.of("op", "send", "service", "s0", "key", "delayed", "delay_ms", 4_000, "ops", ops))
+                .requireSuccess();
+        String repairId = planRepair("crook");
+        run("repair", "apply", repairId).requireSuccess();
+        run("repair", "resubmit", repairId);
+        String path = AdminClient.getResubmissionPath(repairId);
+
+        waitUntil(() -> !admin.getList(path + "/requests?status=failed").isEmpty());
+
+        JsonNode status = admin.get(path);
+        assertThat(status.path("failed").asInt()).isOne();
+        assertThat(status.path("completed").asInt()).isZero();
     }
 
     @Test

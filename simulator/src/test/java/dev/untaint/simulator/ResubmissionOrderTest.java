@@ -30,6 +30,7 @@ import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.Arrays;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -226,6 +227,73 @@ class ResubmissionOrderTest {
         resubmitRepair(2);
         resubmitRepair(1);
         assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
+    /** A negative delay stands for a synchronous call. The payout survives the first repair through a forged credit. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 1_500})
+    void waitsForACreditThatAnEarlierRepairHasUndone(long delayMillis) {
+        Program credit = createCommand(B, add(100));
+        runTainted(A, delayMillis < 0 ? call(credit) : new Instruction.Send(credit, delayMillis));
+        scenario.runFor(2_000);
+        long payout = runPayoutOfForgedCredit();
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        repairAndResubmit("eve");
+        assertThat(getResult(payout)).isEqualTo("DEPENDENCY_SKIPPED");
+
+        resubmitRepair(1);
+        resubmitRepair(2);
+
+        assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void ignoresAWriteOfAnEarlierRepairThatWasUndoneBeforeTheRead() {
+        runTainted(B, add(100));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        long payout = runPayoutOfForgedCredit();
+
+        repairAndResubmit("eve");
+
+        assertThat(getResult(payout)).isEqualTo(COMPLETED);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void ignoresAWriteOfAnEarlierRepairThatALaterOneHasMarked() {
+        long credit = runTainted(B, add(100));
+        long payout = runPayoutOfForgedCredit();
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        runRepair(now -> new Selector(null, 0, now, new long[] {credit}, null));
+
+        repairAndResubmit("eve");
+
+        assertThat(getResult(payout)).isEqualTo(COMPLETED);
+        scenario.assertPromisesHold();
+    }
+
+    private long runPayoutOfForgedCredit() {
+        scenario.runCommand("eve", B, add(1_000));
+        return scenario.runCommand(USER, B, new Instruction.AtLeast(FIELD, 70, true), add(-70))
+                .getResponse()
+                .requestId();
+    }
+
+    @Test
+    void doesNotMarkTheSenderOfAResubmittedRequest() {
+        runTainted(B, add(1));
+        repairAndResubmit(FORGER);
+
+        runRepair(now -> new Selector(USER, 0, now, null, null));
+
+        assertThat(getDurableState().getClosures(0).getLast().batches().stream()
+                        .flatMapToLong(batch -> Arrays.stream(batch.ids())))
+                .containsExactly(scenario.listDurableRecords(B, StreamRecord.Step.class)
+                        .getLast()
+                        .request()
+                        .id());
         scenario.assertPromisesHold();
     }
 

@@ -79,11 +79,18 @@ public final class RepairCommand {
             }
             String id = admin.createRepair(selector, false);
             RepairStatus status = awaitWithProgress(options, admin, id, RepairStatus::isPlanned);
-            if (status.isPlanned() && status.getMarkedRequests() == 0) {
+            boolean marksNothingLive = status.isPlanned() && status.getMarkedRequests() == 0;
+            long undoneCount = marksNothingLive
+                    ? admin.checkSelection(selector).path("undone_requests").asLong()
+                    : 0;
+            if (undoneCount > 0) {
+                options.printNote("All %,d selected commands are already undone. ".formatted(undoneCount)
+                        + "Applying the plan marks them, so that they are never resubmitted.");
+            } else if (marksNothingLive) {
                 admin.cancelRepair(id);
                 StatusPrinter.printStatus(options, admin.getRepair(id));
                 status.json().path("warnings").forEach(warning -> options.printNote("warning: " + warning.asString()));
-                return options.fail("the selector matched no command that is not already undone");
+                return options.fail("the selector matched no command");
             }
             StatusPrinter.printStatus(options, status);
             if (status.isCancelled()) {

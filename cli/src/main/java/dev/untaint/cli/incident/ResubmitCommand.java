@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +65,8 @@ final class ResubmitCommand implements Callable<Integer> {
     @Option(
             names = "--failed-ids",
             paramLabel = "FILE",
-            description = "Writes the ids of the new requests that failed, for repair plan --ids-file.")
+            description =
+                    "Writes the ids of the new requests that failed and are not undone, for repair plan --ids-file.")
     @Nullable Path failedIdsFile;
 
     @Option(
@@ -73,6 +75,7 @@ final class ResubmitCommand implements Callable<Integer> {
     boolean retryFailed;
 
     private final List<String> failedIds = new ArrayList<>();
+    private final Set<String> laterRepairIds = new LinkedHashSet<>();
     private final Map<String, Long> counts = new TreeMap<>();
     private final Table followUps = new Table("ORIGINAL", "NEW REQUEST", "SERVICE", "KEY", "RESULT");
     private long followUpCount;
@@ -162,7 +165,9 @@ final class ResubmitCommand implements Callable<Integer> {
                 ? List.of("withheld", row.path("kind").asString())
                 : List.of(row.path("status").asString(), row.path("reason").asString(""));
         String result = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.joining(": "));
-        if (failedIdsFile != null && names.contains("failed")) {
+        if (names.contains("failed") && row.hasNonNull("undone_by_repair")) {
+            laterRepairIds.add(row.path("undone_by_repair").asString());
+        } else if (names.contains("failed")) {
             failedIds.add(row.path("request_id").asString());
         }
         long count = counts.merge(result, 1L, Long::sum);
@@ -200,7 +205,12 @@ final class ResubmitCommand implements Callable<Integer> {
         if (counts.containsKey("skipped: principal_contained") || counts.containsKey("skipped: dependency_pending")) {
             out.printf("%nRepeat this command once containments are lifted and delayed child requests have run.%n");
         }
-        if (status.path("failed").asLong() > 0) {
+        if (!laterRepairIds.isEmpty()) {
+            out.printf(
+                    "%nLater repairs have undone failed requests. See their resubmissions: %s.%n",
+                    TerminalText.escape(String.join(", ", laterRepairIds)));
+        }
+        if (!failedIds.isEmpty()) {
             out.printf("%nA failed request may have committed some steps. To undo them, see --failed-ids.%n");
         }
     }

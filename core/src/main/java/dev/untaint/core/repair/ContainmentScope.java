@@ -2,6 +2,7 @@ package dev.untaint.core.repair;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +45,9 @@ public record ContainmentScope(List<Containment> containments, long[] excludedId
     public boolean marks(RequestInfo request) {
         for (Containment containment : containments) {
             if (containment.covers(request)) {
+                Rerun rerun = request.rerun();
                 return !isExcluded(request.id())
+                        && (rerun == null || !isExcluded(rerun.requestId()))
                         && !isExcluded(Containment.getOriginalId(request))
                         && !followsSender(containment, request.parentId());
             }

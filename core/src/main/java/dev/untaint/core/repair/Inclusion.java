@@ -15,18 +15,16 @@ import java.util.List;
 public record Inclusion(long[] requestIds, List<TraceId> traceIds, long toMillis) {
     /** A trace is included from {@code fromMillis} on. */
     boolean matches(RequestInfo request, long fromMillis) {
-        return namesId(request.id()) || matchesIndirectly(request, fromMillis);
+        return namesId(request.id())
+                || request.listReplacedIds().stream().anyMatch(this::namesId)
+                || matchesTrace(request, fromMillis);
     }
 
-    /** Returns whether the request matches by its trace id, or by the id of a request that it replaces. */
-    boolean matchesIndirectly(RequestInfo request, long fromMillis) {
-        boolean hasTrace = Collections.binarySearch(traceIds, request.traceId()) >= 0;
-        for (long replacedId : request.listReplacedIds()) {
-            if (namesId(replacedId) || (hasTrace && isInRange(replacedId, fromMillis))) {
-                return true;
-            }
-        }
-        return hasTrace && isInRange(request.id(), fromMillis);
+    boolean matchesTrace(RequestInfo request, long fromMillis) {
+        return Collections.binarySearch(traceIds, request.traceId()) >= 0
+                && !Selector.isRerunSender(request)
+                && (isInRange(request.id(), fromMillis)
+                        || request.listReplacedIds().stream().anyMatch(id -> isInRange(id, fromMillis)));
     }
 
     boolean namesId(long requestId) {

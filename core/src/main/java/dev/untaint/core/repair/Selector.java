@@ -9,11 +9,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the marked commands: those that satisfy every component that is present, and those of {@code include}.
- * A resubmitted request also matches by the id and time of a request that it replaces.
+ * A resubmitted request also matches by the id and time of a request that it replaces. The step that sends one is no
+ * command of its principal, and matches only if its id is named.
  *
  * @param fromMillis inclusive; 0 if the administrator gave none
  * @param toMillis inclusive
@@ -65,12 +67,27 @@ public record Selector(
         return include != null && include.matches(request, defaultFromMillis);
     }
 
-    /** Returns whether nothing but its own id selects {@code request}, which must match. */
-    public boolean matchesOnlyByOwnId(RequestInfo request) {
-        return (include == null || !include.matchesIndirectly(request, defaultFromMillis))
-                && (!matchesTerms(request)
-                        || (requestIds != null
-                                && request.listReplacedIds().stream().noneMatch(this::matchesId)));
+    /**
+     * Returns the named ids that select {@code request}: its own, and those of requests that it replaces. The list is
+     * empty if the request also matches without a named id.
+     */
+    public List<Long> listSelectingIds(RequestInfo request) {
+        boolean hasTerms = matchesTerms(request);
+        if ((hasTerms && requestIds == null) || (include != null && include.matchesTrace(request, defaultFromMillis))) {
+            return List.of();
+        }
+        return Stream.concat(Stream.of(request.id()), request.listReplacedIds().stream())
+                .filter(id -> (hasTerms && matchesId(id)) || (include != null && include.namesId(id)))
+                .toList();
+    }
+
+    /** Returns whether {@code request} is that of a step that sends a resubmitted request. */
+    static boolean isRerunSender(RequestInfo request) {
+        Rerun rerun = request.rerun();
+        // Schema version 3 has no sender id.
+        return rerun != null
+                && !request.isResubmitted()
+                && (request.id() == rerun.senderId() || request.parentId() == Ids.NONE);
     }
 
     /** Returns the time after which no command is marked. */
@@ -109,7 +126,9 @@ public record Selector(
         if (rerun == null) {
             return matchesId(request.id());
         }
-        return !isExcluded(request.id())
+        return (requestIds != null || !isRerunSender(request))
+                && !isExcluded(request.id())
+                && !isExcluded(rerun.requestId())
                 && !isExcluded(rerun.originalId())
                 && rerun.earlierIds().stream().noneMatch(this::isExcluded)
                 && (matchesId(request.id())

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** Turns the records of one key, in position order, into sequences of {@link PlanEntry.Access accesses}. */
 final class KeyAccesses {
@@ -86,6 +87,15 @@ final class KeyAccesses {
         steps.add(new KeyStep(requestId, ordered && !query, query ? List.of() : checks));
     }
 
+    /** Adds the writes of an undone step whose reads are of no interest. */
+    void addUndoneWrites(StreamRecord.Step step) {
+        for (Op op : step.ops()) {
+            if (op instanceof Op.Write write) {
+                addUndoneWrite(step.request().id(), write);
+            }
+        }
+    }
+
     private void addUndoneWrite(long requestId, Op.Write write) {
         Field field = getField(write.field());
         field.accesses.add(new FieldAccess(requestId, removeValues(write)));
@@ -143,19 +153,41 @@ final class KeyAccesses {
         return fields.computeIfAbsent(name, _ -> new Field());
     }
 
+    boolean isEmpty() {
+        return fields.isEmpty() && steps.isEmpty();
+    }
+
     void appendEntries(List<PlanEntry> entries) {
-        for (Field field : fields.values()) {
-            appendSequence(
-                    entries,
-                    false,
-                    field.accesses.stream()
-                            .filter(access ->
-                                    !(access.op instanceof Op.AtLeast check && field.hasConstantResult(check)))
-                            .map(access -> new PlanEntry.Access(access.requestId, classifyOp(field, access.op)))
-                            .toList());
-        }
+        fields.values().forEach(field -> appendSequence(entries, false, listAccesses(field)));
         appendSequence(entries, false, scanAccesses);
         appendSequence(entries, true, steps.stream().map(this::classifyStep).toList());
+    }
+
+    /** Appends each sequence in which a read follows a write that {@code isEarlierMember}, between those two. */
+    void appendEarlierEntries(List<PlanEntry> entries, LongPredicate isEarlierMember) {
+        for (List<PlanEntry.Access> accesses : Stream.concat(
+                        fields.values().stream().map(this::listAccesses), Stream.of(scanAccesses))
+                .toList()) {
+            List<PlanEntry.Access> trimmed = accesses.stream()
+                    .dropWhile(access -> access.kind() == AccessKind.READ || !isEarlierMember.test(access.requestId()))
+                    .toList()
+                    .reversed()
+                    .stream()
+                    .dropWhile(access -> access.kind() != AccessKind.READ)
+                    .toList()
+                    .reversed();
+            if (!trimmed.isEmpty()) {
+                entries.add(new PlanEntry.EarlierAccess(Ids.NONE, AccessKind.PUT));
+                trimmed.forEach(access -> entries.add(new PlanEntry.EarlierAccess(access.requestId(), access.kind())));
+            }
+        }
+    }
+
+    private List<PlanEntry.Access> listAccesses(Field field) {
+        return field.accesses.stream()
+                .filter(access -> !(access.op instanceof Op.AtLeast check && field.hasConstantResult(check)))
+                .map(access -> new PlanEntry.Access(access.requestId, classifyOp(field, access.op)))
+                .toList();
     }
 
     private AccessKind classifyOp(Field field, Op.FieldOp op) {

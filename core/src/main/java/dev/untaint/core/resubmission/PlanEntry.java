@@ -3,6 +3,7 @@ package dev.untaint.core.resubmission;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An element of the list in which a log group describes the undone requests for the {@link ResubmissionPlan}. */
@@ -11,7 +12,8 @@ public sealed interface PlanEntry {
      * An undone request, from its first step if {@code started}, else from the step that sent it.
      *
      * @param skipReason why it must not run again, whatever it did
-     * @param retryable it is marked only so that it can be retried, if it is a resubmitted request that failed
+     * @param retryIds the ids by which the repair marks it. If there are any, and each is that of a resubmitted request
+     *     that failed, it is marked only so that it can be retried.
      */
     @Tag(0)
     record Member(
@@ -20,7 +22,7 @@ public sealed interface PlanEntry {
             int shardId,
             boolean started,
             @Nullable SkipReason skipReason,
-            boolean retryable) implements PlanEntry {}
+            List<Long> retryIds) implements PlanEntry {}
 
     /** The request that replaced {@code originalId} has ended, or one of its descendants has failed. */
     @Tag(1)
@@ -37,6 +39,13 @@ public sealed interface PlanEntry {
     /** The group's list exceeds its limit, and has only its replacements. */
     @Tag(4)
     record Overflow() implements PlanEntry {}
+
+    /**
+     * An access to a field that has writes of earlier repairs' members, in position order. {@code requestId} is
+     * {@link Ids#NONE} at the start of a field, and for a set or delete that survives.
+     */
+    @Tag(5)
+    record EarlierAccess(long requestId, AccessKind kind) implements PlanEntry {}
 
     enum AccessKind {
         READ,

@@ -4,6 +4,7 @@ import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
@@ -13,21 +14,26 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists one group's {@link PlanEntry entries} for a resubmission. They cover the members of its repair, those of later
- * repairs, whose writes a member may have read, and their descendants. It belongs on a background thread.
+ * repairs, whose writes a member may have read, and their descendants. Of earlier repairs they cover the writes that
+ * were read before they were undone. It belongs on a background thread.
  */
 public final class PlanEntryLister {
     private record ShardKey(int shardId, String key) {}
+
+    private record KeyEpoch(ShardKey key, int epoch) {}
 
     private final SurvivorHistory history;
     private final HistoryReader reader;
@@ -35,6 +41,13 @@ public final class PlanEntryLister {
     private final IntFunction<ServiceTraits> traitsByShard;
     private final List<PlanEntry> entries = new ArrayList<>();
     private final Map<ShardKey, LongArrayList> offsetsByKey = new LinkedHashMap<>();
+
+    /** The reading steps that precede the commit of an earlier repair. */
+    private final Map<KeyEpoch, LongArrayList> earlyReadOffsets = new LinkedHashMap<>();
+
+    /** The epoch of each member of an earlier repair. */
+    private final Long2IntOpenHashMap earlierEpochs = new Long2IntOpenHashMap();
+
     private long accessCount;
 
     public PlanEntryLister(
@@ -54,18 +67,32 @@ public final class PlanEntryLister {
                 for (long requestId : batch.ids()) {
                     addMember(requestId, closure.epoch());
                     if (entries.size() + accessCount > maxEntries) {
-                        entries.subList(replacementCount, entries.size()).clear();
-                        entries.add(new PlanEntry.Overflow());
-                        return entries;
+                        return createOverflow(replacementCount);
                     }
                 }
+            }
+        }
+        for (Map.Entry<KeyEpoch, LongArrayList> reads : earlyReadOffsets.entrySet()) {
+            reads.getValue().sort(null);
+            addEarlierWrites(reads.getKey().key, reads.getKey().epoch, reads.getValue());
+            if (entries.size() + accessCount > maxEntries) {
+                return createOverflow(replacementCount);
             }
         }
         offsetsByKey.forEach(this::addKey);
         return entries;
     }
 
+    private List<PlanEntry> createOverflow(int replacementCount) {
+        entries.subList(replacementCount, entries.size()).clear();
+        entries.add(new PlanEntry.Overflow());
+        return entries;
+    }
+
     private void addMember(long requestId, int epoch) {
+        if (epoch < order.epoch()) {
+            earlierEpochs.putIfAbsent(requestId, epoch);
+        }
         history.getRecords().find(Index.REQUEST, Terms.ofRequest(requestId), 0, Long.MAX_VALUE, stored -> {
             if (!(stored.record() instanceof StreamRecord.Step step)) {
                 return true;
@@ -73,6 +100,10 @@ public final class PlanEntryLister {
             boolean ownStep = step.request().id() == requestId;
             RequestInfo request = ownStep ? step.request() : step.request().createChild(requestId);
             if (epoch < order.epoch() && !history.isUndone(request.parentId())) {
+                // The closure tells only whether its own repair marked the request.
+                if (!listMarkingClosures(request, epoch).isEmpty()) {
+                    entries.add(describeMember(request, stored, false));
+                }
                 return false;
             }
             if (!ownStep || step.input() != null) {
@@ -81,23 +112,38 @@ public final class PlanEntryLister {
             if (ownStep
                     && !step.callPath().equals(Rerun.SENDER_PATH)
                     && (step.input() != null || !step.ops().isEmpty())) {
-                offsetsByKey
-                        .computeIfAbsent(new ShardKey(stored.shardId(), step.key()), _ -> new LongArrayList(1))
-                        .add(stored.offset());
+                var key = new ShardKey(stored.shardId(), step.key());
+                offsetsByKey.computeIfAbsent(key, _ -> new LongArrayList(1)).add(stored.offset());
+                if (step.epoch() + 1 < order.epoch() && step.ops().stream().anyMatch(PlanEntryLister::isRead)) {
+                    earlyReadOffsets
+                            .computeIfAbsent(new KeyEpoch(key, step.epoch()), _ -> new LongArrayList(1))
+                            .add(stored.offset());
+                }
                 accessCount += 1 + step.ops().size();
             }
             return true;
         });
     }
 
+    private static boolean isRead(Op op) {
+        return op instanceof Op.Get || op instanceof Op.AtLeast || op instanceof Op.GetAll;
+    }
+
+    /** A later repair does not list a request that is already undone, but its selector may still match it. */
+    private List<Closure> listMarkingClosures(RequestInfo request, int afterEpoch) {
+        return history.getClosures().stream()
+                .filter(closure ->
+                        closure.epoch() > afterEpoch && closure.selector().matches(request))
+                .toList();
+    }
+
     private PlanEntry.Member describeMember(RequestInfo request, StoredRecord stored, boolean started) {
         var step = (StreamRecord.Step) stored.record();
-        // A later repair does not list a request that is already undone, but its selector may still match it.
-        List<Closure> marking = history.getClosures().stream()
-                .filter(closure ->
-                        closure.epoch() > step.epoch() && closure.selector().matches(request))
-                .toList();
-        boolean retryable = marking.size() == 1 && isSelectedForRetry(marking.getFirst(), request);
+        List<Closure> marking = listMarkingClosures(request, step.epoch());
+        List<Long> retryIds =
+                order.retryFailed() && marking.size() == 1 && marking.getFirst().epoch() == order.epoch()
+                        ? marking.getFirst().selector().listSelectingIds(request)
+                        : List.of();
         SkipReason reason = null;
         if (!marking.isEmpty()) {
             reason = SkipReason.MARKED;
@@ -110,13 +156,7 @@ public final class PlanEntryLister {
         } else if (request.parentId() == Ids.NONE) {
             reason = checkOutcome(request.id());
         }
-        return new PlanEntry.Member(request.id(), request.parentId(), stored.shardId(), started, reason, retryable);
-    }
-
-    private boolean isSelectedForRetry(Closure closure, RequestInfo request) {
-        return order.retryFailed()
-                && closure.epoch() == order.epoch()
-                && closure.selector().matchesOnlyByOwnId(request);
+        return new PlanEntry.Member(request.id(), request.parentId(), stored.shardId(), started, reason, retryIds);
     }
 
     /** A client that got no success may have sent its request again. */
@@ -135,6 +175,45 @@ public final class PlanEntryLister {
         }
         offsets.sort(null);
         KeyAccesses accesses = new KeyAccesses(traitsByShard.apply(key.shardId));
+        mergeSteps(
+                key,
+                offsets,
+                offsets.getLong(0),
+                accesses,
+                record -> accesses.addOtherRecord(record, history::isUndone));
+        accesses.appendEntries(entries);
+    }
+
+    /**
+     * Merges the reading steps at {@code offsets}, which ran in {@code readEpoch}, with the writes that they could see.
+     * Those include the writes that a repair between {@code readEpoch} and the resubmitted one has undone.
+     */
+    private void addEarlierWrites(ShardKey key, int readEpoch, LongArrayList offsets) {
+        long fromOffset = history.getClosures().stream()
+                .filter(closure -> closure.epoch() > readEpoch)
+                .mapToLong(Closure::firstOffset)
+                .reduce(offsets.getLong(0), Math::min);
+        KeyAccesses accesses = new KeyAccesses(traitsByShard.apply(key.shardId));
+        mergeSteps(key, offsets, fromOffset, accesses, record -> {
+            if (record instanceof StreamRecord.Step step
+                    && step.epoch() <= readEpoch
+                    && history.isUndone(step.request().id())
+                    && earlierEpochs.getOrDefault(step.request().id(), order.epoch()) > readEpoch) {
+                accesses.addUndoneWrites(step);
+            } else if (!accesses.isEmpty()) {
+                accesses.addOtherRecord(record, history::isUndone);
+            }
+        });
+        accesses.appendEarlierEntries(entries, earlierEpochs::containsKey);
+    }
+
+    /** Adds the steps at the sorted {@code offsets}, and passes the key's other writing records to {@code onOther}. */
+    private void mergeSteps(
+            ShardKey key,
+            LongArrayList offsets,
+            long fromOffset,
+            KeyAccesses accesses,
+            Consumer<StreamRecord> onOther) {
         int[] nextIndex = {0};
         LongConsumer addStepsUpTo = offset -> {
             for (; nextIndex[0] < offsets.size() && offsets.getLong(nextIndex[0]) <= offset; nextIndex[0]++) {
@@ -147,13 +226,12 @@ public final class PlanEntryLister {
                 }
             }
         };
-        history.visitKeyWrites(history.getService(key.shardId), key.key, offsets.getLong(0), Long.MAX_VALUE, stored -> {
+        history.visitKeyWrites(history.getService(key.shardId), key.key, fromOffset, Long.MAX_VALUE, stored -> {
             addStepsUpTo.accept(stored.offset());
-            if (offsets.getLong(nextIndex[0] - 1) != stored.offset()) {
-                accesses.addOtherRecord(stored.record(), history::isUndone);
+            if (nextIndex[0] == 0 || offsets.getLong(nextIndex[0] - 1) != stored.offset()) {
+                onOther.accept(stored.record());
             }
         });
         addStepsUpTo.accept(Long.MAX_VALUE);
-        accesses.appendEntries(entries);
     }
 }

@@ -54,6 +54,7 @@ public final class ResubmissionPlan {
         addValueChains(entries, honestNodes);
         removeCycles(entries, runnableNodes);
         addEdges(entries, runnableNodes, true);
+        EarlierWrites.addDependencies(requests, entries, runnableNodes).forEach(this::checkPredecessors);
         for (PlanNode node : honestNodes.values()) {
             if (runnableNodes.containsKey(node.id)) {
                 checkPredecessors(node);

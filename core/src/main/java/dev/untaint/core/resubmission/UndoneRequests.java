@@ -42,7 +42,7 @@ public final class UndoneRequests {
         }
         entries.forEach(this::addEntry);
         for (PlanEntry.Member member : members.values()) {
-            if (member.retryable() && failedIds.contains(member.id())) {
+            if (isRetried(member)) {
                 markedIds.remove(member.id());
             } else if (member.skipReason() == SkipReason.MARKED) {
                 markedIds.add(member.id());
@@ -50,6 +50,11 @@ public final class UndoneRequests {
             }
             addRootIds(member.id());
         }
+    }
+
+    /** The id of a failed request also selects the request of an earlier retry, which must then run again too. */
+    private boolean isRetried(PlanEntry.Member member) {
+        return !member.retryIds().isEmpty() && failedIds.containsAll(member.retryIds());
     }
 
     private void addEntry(PlanEntry entry) {
@@ -63,7 +68,7 @@ public final class UndoneRequests {
                 }
             }
             case PlanEntry.Overflow _ -> overflow = true;
-            case PlanEntry.SequenceStart _, PlanEntry.Access _ -> {}
+            case PlanEntry.SequenceStart _, PlanEntry.Access _, PlanEntry.EarlierAccess _ -> {}
         }
     }
 
@@ -114,6 +119,10 @@ public final class UndoneRequests {
         return epochs.get(requestId) == epoch;
     }
 
+    boolean isInEarlierRepair(long requestId) {
+        return epochs.getOrDefault(requestId, epoch) < epoch;
+    }
+
     /** Returns {@link Ids#NONE} unless the request had run again when the entries were listed. */
     public long findReplacementId(long originalId) {
         return replacementIds.getOrDefault(originalId, Ids.NONE);
@@ -150,6 +159,6 @@ public final class UndoneRequests {
         } else if (ancestorsOfMarked.contains(requestId)) {
             return SkipReason.DESCENDANT_MARKED;
         }
-        return member.retryable() ? null : member.skipReason();
+        return isRetried(member) ? null : member.skipReason();
     }
 }

@@ -7,6 +7,7 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StoredRecord;
@@ -128,6 +129,27 @@ public final class GroupHistory {
             Arrays.stream(selector.include().requestIds()).forEach(id -> visitRequest(id, stepVisitor));
             visitTraces(selector.include().traceIds(), selector.defaultFromMillis(), stepVisitor);
         }
+    }
+
+    /**
+     * Like {@link #forEachMatch}, but a named id that is undone also leads to the requests that replace it. No index has
+     * that link, so they are searched among the requests of its principal.
+     */
+    public void forEachMarked(Selector selector, MatchVisitor visitor) {
+        long[] namedIds = selector.listNamedIds();
+        Map<String, Long> fromMillisByPrincipal = new LinkedHashMap<>();
+        forEachMatch(selector, (found, repairId) -> {
+            visitor.visit(found, repairId);
+            if (repairId != NO_REPAIR && Arrays.binarySearch(namedIds, found.getId()) >= 0) {
+                fromMillisByPrincipal.merge(found.request().principal(), Ids.getTimeMillis(found.getId()), Math::min);
+            }
+        });
+        fromMillisByPrincipal.forEach((principal, fromMillis) ->
+                forEachMatch(new Selector(principal, fromMillis, Long.MAX_VALUE, null, null), (found, repairId) -> {
+                    if (found.request().rerun() != null && selector.matches(found.request())) {
+                        visitor.visit(found, repairId);
+                    }
+                }));
     }
 
     private void visitTraces(List<TraceId> traceIds, long fromMillis, StepVisitor visitor) {

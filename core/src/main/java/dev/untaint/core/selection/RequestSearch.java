@@ -15,12 +15,10 @@ import java.util.function.Predicate;
 
 /**
  * Finds the commands of one log group that match a selector, by the first steps of their root calls. It uses the index
- * of the selector's one trace id or of its principal, and otherwise scans the time range.
+ * of the selector's one trace id or of its principal, and otherwise scans the history. It cannot stop at the end of the
+ * time range: a child request has the time of its id, and may start any time later.
  */
 public record RequestSearch(Selector selector, RootCallFilter rootCall) {
-    /** A search ends at a step this long after the range, since a shard that was cut off appends its steps late. */
-    private static final long MAX_APPEND_DELAY_MILLIS = 600_000;
-
     /**
      * Passes each match from {@code offset} on to {@code sink}, with the offset of its record.
      *
@@ -32,17 +30,12 @@ public record RequestSearch(Selector selector, RootCallFilter rootCall) {
         History history = source.getHistory();
         long fromOffset =
                 Math.max(Math.max(offset, history.getStartOffset()), history.findFirstOffset(selector.fromMillis()));
-        // A layout change appends copies of steps of any age.
-        long endMillis = source.getTopology().getVersion() == 0 ? selector.toMillis() : Long.MAX_VALUE;
         OptionalLong[] nextOffset = {OptionalLong.empty()};
         Predicate<StoredRecord> visitor = stored -> {
             if (stored.record() instanceof StreamRecord.Step step) {
                 FoundRequest found = FoundRequest.ofStep(source.getShard(stored), step);
                 if (found.rootCall() != null && selector.matches(step.request()) && rootCall.matches(found)) {
                     sink.accept(found, stored.offset());
-                }
-                if (step.timeMillis() - MAX_APPEND_DELAY_MILLIS > endMillis) {
-                    return false;
                 }
             }
             nextOffset[0] = isPageFull.getAsBoolean() ? OptionalLong.of(stored.offset() + 1) : OptionalLong.empty();

@@ -4,7 +4,7 @@ import dev.untaint.core.repair.Selector;
 
 /** The {@link GroupHistory} of every log group, since the calls of one request may be in any of them. */
 public interface RequestSource {
-    /** Passes the results of {@link GroupHistory#forEachMatch} to {@code visitor}, one at a time. */
+    /** Passes the results of {@link GroupHistory#forEachMarked} to {@code visitor}, one at a time. */
     void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) throws InterruptedException;
 
     /** Returns the greatest result of {@link GroupHistory#findCoveredFromMillis}. */

@@ -89,6 +89,7 @@ public final class SelectorResolver {
                 "excluded requests that are marked because they are among the added ids",
                 formatIds(excludedIds.longStream().filter(included::containsKey)));
         excludedIds.removeAll(new LongOpenHashSet(included.keySet()));
+        excludeReplacements(base, matches, excludedIds);
         long[] matchedIds =
                 streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
         if (!selection.rootCall().equals(RootCallFilter.NONE)) {
@@ -128,6 +129,18 @@ public final class SelectorResolver {
                 unknownIds,
                 unknownTraceIds,
                 List.copyOf(warnings));
+    }
+
+    /** Adds those of {@code matches} that replace an excluded request, which only their records can tell. */
+    private void excludeReplacements(Selector base, Map<Long, FoundRequest> matches, LongSet excludedIds)
+            throws InterruptedException {
+        if (excludedIds.longStream().anyMatch(finder::isUndone)) {
+            long[] ids =
+                    streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
+            Map<Long, FoundRequest> remaining = finder.findRequests(
+                    replaceIds(base, ids, new long[0], excludedIds).withInclusion(null));
+            Arrays.stream(ids).filter(id -> !remaining.containsKey(id)).forEach(excludedIds::add);
+        }
     }
 
     /** The tracer refuses an id that has expired, so those must not vanish from the selector. */

@@ -19,6 +19,7 @@ import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +107,14 @@ final class OracleAdapter {
             alternatives.add(
                     dev.untaint.oracle.Selector.of(null, selector.defaultFromMillis(), toMillis, null, traceIds));
         }
+        long[] namedIds = selector.listNamedIds();
+        boolean hasSyntheticSender = false;
         boolean matchesOriginal = false;
         for (RequestInfo request : lineage.getRequests()) {
+            if (lineage.isSyntheticSender(request.id()) && Arrays.binarySearch(namedIds, request.id()) < 0) {
+                hasSyntheticSender = true;
+                continue;
+            }
             Predicate<Long> matches = id -> alternatives.stream()
                     .anyMatch(alternative -> alternative.matches(
                             id, request.principal(), request.traceId().toString()));
@@ -118,7 +125,7 @@ final class OracleAdapter {
             }
             matchesOriginal |= replacesMatch;
         }
-        return matchesOriginal || selector.include() != null
+        return matchesOriginal || hasSyntheticSender || selector.include() != null
                 ? dev.untaint.oracle.Selector.ofRequestIds(markedIds)
                 : converted;
     }

@@ -9,10 +9,12 @@ import dev.untaint.simulator.cluster.DurableRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The requests of a run, with their steps, descendants and originals. Of a {@link Rerun}, it trusts two ids only. */
 final class RequestLineage {
@@ -20,6 +22,7 @@ final class RequestLineage {
     private final Map<Long, Integer> creationEpochs = new HashMap<>();
     private final Map<Long, List<DurableRecord>> steps = new HashMap<>();
     private final Map<Long, List<Long>> childIds = new HashMap<>();
+    private final Set<Long> senderIds = new HashSet<>();
     private final List<Closure> closures;
 
     RequestLineage(RunRecord run) {
@@ -27,6 +30,7 @@ final class RequestLineage {
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             RequestInfo request = step.request();
             if (step.callPath().equals(Rerun.SENDER_PATH)) {
+                senderIds.add(request.id());
                 addRequest(
                         new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId()),
                         step);
@@ -55,6 +59,11 @@ final class RequestLineage {
 
     RequestInfo getRequest(long requestId) {
         return Objects.requireNonNull(requests.get(requestId));
+    }
+
+    /** Returns whether the request did nothing but send a resubmitted one. */
+    boolean isSyntheticSender(long requestId) {
+        return senderIds.contains(requestId) && !steps.containsKey(requestId);
     }
 
     /** Omits the steps that send a resubmitted request. */

@@ -76,7 +76,9 @@ final class RerunOrderCheck {
             for (KeyOp earlier : listEarlierOps(own).reversed()) {
                 boolean undone = model.getRemovalEpoch(earlier.getRequestId()) <= epoch;
                 long rootId = undone ? findHonestRoot(earlier.getRequestId(), epoch) : Ids.NONE;
-                boolean expected = rootId != Ids.NONE && model.getRemovalEpoch(rootId) >= rerun.epoch();
+                boolean expected = rootId != Ids.NONE
+                        && (model.getRemovalEpoch(rootId) >= rerun.epoch()
+                                || model.getRemovalEpoch(earlier.getRequestId()) > own.step.epoch());
                 if (expected && rootId != rerun.originalId()) {
                     DurableRecord end = endsByOriginal.get(rootId);
                     boolean ended = end != null && end.timestamp() <= start.timestamp();

@@ -86,13 +86,19 @@ public record GroupClosure(
 
     /** Visits the records of {@code type} that the shards wrote for this repair. A plan has none. */
     public <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
+        forEachRecord(type, 0, action);
+    }
+
+    /** Omits the records before {@code fromOffset}. */
+    public <T extends StreamRecord.RepairRecord> void forEachRecord(
+            Class<T> type, long fromOffset, BiConsumer<ShardInfo, T> action) {
         if (!committed) {
             return;
         }
         history.find(
                 Index.REPAIR,
                 Terms.ofRepair(closure.epoch()),
-                closure.firstOffset(),
+                Math.max(fromOffset, closure.firstOffset()),
                 history.getEndOffset(),
                 stored -> {
                     if (type.isInstance(stored.record())

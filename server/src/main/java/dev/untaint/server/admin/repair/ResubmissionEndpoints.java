@@ -37,18 +37,21 @@ public final class ResubmissionEndpoints {
 
     private final LocalReplicas local;
     private final Routing routing;
+    private final FailedReruns failedReruns;
 
     public ResubmissionEndpoints(AdminServices services) {
         local = services.local();
         routing = services.routing();
+        failedReruns = new FailedReruns(services);
     }
 
     public void register(RoutesConfig routes) {
         routes.post(PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::startResubmission));
-        routes.get(PATH, routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::respondWithStatus));
+        routes.get(PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::respondWithStatus));
+        failedReruns.register(routes);
     }
 
-    private void startResubmission(Context context) {
+    private void startResubmission(Context context) throws InterruptedException {
         StartRequest request = context.bodyAsBytes().length == 0
                 ? new StartRequest(null, false)
                 : Json.readBody(context, StartRequest.class);
@@ -68,7 +71,7 @@ public final class ResubmissionEndpoints {
         respondWithStatus(context);
     }
 
-    private void respondWithStatus(Context context) {
+    private void respondWithStatus(Context context) throws InterruptedException {
         long id = Parameters.getRepairId(context);
         long undoneCount = local.getStatus(id).counts().taintedRequests();
         ResubmissionStatus status = local.readPolicy(policy -> Optional.ofNullable(policy.findResubmissionStatus(id)))
@@ -77,7 +80,9 @@ public final class ResubmissionEndpoints {
             Json.respond(context, new StatusJson("not_started", null, List.of(), undoneCount, 0, 0, 0, 0));
             return;
         }
-        ResubmissionProgress progress = status.progress();
+        ResubmissionProgress progress = status.resubmission().result() == null
+                ? status.progress()
+                : failedReruns.addLaterFailures(id, status.progress());
         Json.respond(
                 context,
                 new StatusJson(

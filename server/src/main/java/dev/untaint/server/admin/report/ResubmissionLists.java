@@ -7,6 +7,7 @@ import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.report.scan.GroupClosure;
+import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.ApiException;
@@ -14,6 +15,7 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
@@ -55,7 +57,7 @@ public final class ResubmissionLists {
                 (shard, record) -> record.kind().needsSignOff()
                         ? convertWithheld(shard, record).put("status", Json.formatConstant(record.kind()))
                         : null);
-        registerList(routes, REQUESTS, "handler", "status", "reason");
+        registerList(routes, REQUESTS, "handler", "status", "reason", RequestRows.UNDOING_REPAIR_COLUMN);
         registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
     }
 
@@ -74,8 +76,13 @@ public final class ResubmissionLists {
                 AccessControl.INTERNAL_PATH + "repairs/{id}/" + name,
                 services.routing().asGroupList(context -> {
                     GroupClosure source = services.readClosure(context);
+                    GroupHistory history = services.openHistory();
                     return json -> source.forEachRecord(type, (shard, record) -> {
                         ObjectNode row = convert.apply(shard, record);
+                        if (row != null && name.equals(REQUESTS)) {
+                            RequestRows.addUndoingRepair(
+                                    row, history.findUndoingRepairId(Json.getRequestId(row, "request_id")));
+                        }
                         if (row != null) {
                             Json.writeLine(json, row);
                         }

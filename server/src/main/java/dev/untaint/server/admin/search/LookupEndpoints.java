@@ -16,6 +16,7 @@ import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** The lookups of requests in one log group, which only nodes call. {@link Lookups} combines their results. */
 public final class LookupEndpoints {
@@ -65,7 +66,9 @@ public final class LookupEndpoints {
         Selector selector = readSelector(context);
         boolean withInput = Parameters.isTrue(context, "input");
         GroupHistory history = services.openHistory();
-        return json -> history.forEachMatch(
+        BiConsumer<Selector, GroupHistory.MatchVisitor> search =
+                Parameters.isTrue(context, "replacements") ? history::forEachMarked : history::forEachMatch;
+        return json -> search.accept(
                 selector,
                 (found, repairId) -> Json.writeLine(
                         json, RequestRows.addUndoingRepair(RequestRows.createRow(found, withInput), repairId)));

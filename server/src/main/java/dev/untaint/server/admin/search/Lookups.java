@@ -30,13 +30,15 @@ public record Lookups(GroupCalls groups) implements RequestSource {
     @Override
     public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) throws InterruptedException {
         forEachRow(
-                selector, false, row -> visitor.visit(RequestRows.parseRow(row), RequestRows.getUndoingRepairId(row)));
+                selector,
+                "replacements=true",
+                row -> visitor.visit(RequestRows.parseRow(row), RequestRows.getUndoingRepairId(row)));
     }
 
     public MemberList.OriginLookup createOriginLookup(boolean withInputs) {
         return (ids, sink) -> forEachRow(
                 new Selector(null, 0, Long.MAX_VALUE, ids, null),
-                withInputs,
+                "input=" + withInputs,
                 row -> sink.accept(RequestRows.parseRow(row)));
     }
 
@@ -79,7 +81,7 @@ public record Lookups(GroupCalls groups) implements RequestSource {
         Map<String, ObjectNode> rows = new HashMap<>();
         forEachRow(
                 createSelector(requestIds),
-                withInput,
+                "input=" + withInput,
                 row -> rows.merge(
                         Json.getText(row, "request_id"),
                         row,
@@ -93,10 +95,9 @@ public record Lookups(GroupCalls groups) implements RequestSource {
                 LookupEndpoints.STEPS_PATH, Codecs.get(Selector.class).encode(createSelector(requestIds)), sink);
     }
 
-    private void forEachRow(Selector selector, boolean withInput, Consumer<ObjectNode> sink)
-            throws InterruptedException {
+    private void forEachRow(Selector selector, String query, Consumer<ObjectNode> sink) throws InterruptedException {
         groups.interleave(
-                LookupEndpoints.MATCHES_PATH + "?input=" + withInput,
+                LookupEndpoints.MATCHES_PATH + "?" + query,
                 Codecs.get(Selector.class).encode(selector),
                 sink);
     }

@@ -1,0 +1,94 @@
+package dev.untaint.core.resubmission;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import dev.untaint.core.resubmission.PlanEntry.AccessKind;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the requests of a {@link ResubmissionPlan} depend on the honest writes that they read before an earlier repair
+ * undid them. Such a writer is either restored already or missing, so it has no predecessors and is on no cycle.
+ */
+final class EarlierWrites {
+    private final UndoneRequests requests;
+    private final Long2ObjectMap<PlanNode> runnableNodes;
+    private final Long2ObjectLinkedOpenHashMap<PlanNode> writers = new Long2ObjectLinkedOpenHashMap<>();
+    private final Set<PlanNode> trackedWriters = new LinkedHashSet<>();
+
+    /** The writers in {@link #chain} since its last read that have run again. */
+    private final List<PlanNode> replacedWriters = new ArrayList<>();
+
+    private PlanNode.ValueChain chain = new PlanNode.ValueChain();
+    private @Nullable PlanNode barrier;
+
+    private EarlierWrites(UndoneRequests requests, Long2ObjectMap<PlanNode> runnableNodes) {
+        this.requests = requests;
+        this.runnableNodes = runnableNodes;
+    }
+
+    /** Returns the writers whose replacements must be tracked to their ends before their readers are ready. */
+    static Set<PlanNode> addDependencies(
+            UndoneRequests requests, List<PlanEntry> entries, Long2ObjectMap<PlanNode> runnableNodes) {
+        EarlierWrites writes = new EarlierWrites(requests, runnableNodes);
+        for (PlanEntry entry : entries) {
+            if (entry instanceof PlanEntry.EarlierAccess(long requestId, AccessKind kind)) {
+                writes.addAccess(requestId, kind);
+            }
+        }
+        writes.writers.values().stream()
+                .filter(writer -> requests.findReplacementId(writer.id) == Ids.NONE)
+                .forEach(PlanNode::markWritesMissing);
+        return writes.trackedWriters;
+    }
+
+    private void startChain() {
+        chain = new PlanNode.ValueChain();
+        barrier = null;
+        replacedWriters.clear();
+    }
+
+    private void addAccess(long requestId, AccessKind kind) {
+        long rootId = requests.findRootId(requestId);
+        if (requestId == Ids.NONE) {
+            startChain();
+        } else if (kind == AccessKind.READ) {
+            addRead(runnableNodes.get(rootId));
+        } else if (rootId != Ids.NONE && requests.findSkipReason(rootId) != SkipReason.MARKED) {
+            if (kind == AccessKind.PUT) {
+                startChain();
+            }
+            if (requests.isInEarlierRepair(rootId)) {
+                addWrite(writers.computeIfAbsent(rootId, id -> new PlanNode(id, requests.getShardId(id))));
+            }
+        }
+    }
+
+    private void addWrite(PlanNode writer) {
+        writer.accesses.add(new PlanNode.ChainAccess(chain, chain.length++, true));
+        if (requests.findReplacementId(writer.id) != Ids.NONE) {
+            replacedWriters.add(writer);
+        }
+    }
+
+    private void addRead(@Nullable PlanNode reader) {
+        if (reader == null) {
+            return;
+        }
+        reader.accesses.add(new PlanNode.ChainAccess(chain, chain.length++, false));
+        for (PlanNode writer : replacedWriters) {
+            barrier = barrier == null ? new PlanNode(Ids.NONE, 0) : barrier;
+            writer.addSuccessor(barrier, false);
+            trackedWriters.add(writer);
+        }
+        replacedWriters.clear();
+        if (barrier != null) {
+            barrier.addSuccessor(reader, false);
+        }
+    }
+}
