@@ -5,6 +5,10 @@ import dev.untaint.core.cluster.Clock;
 /** The operating system's clocks, with timers on a node's event loop. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SystemClock implements Clock {
+    /** Only tests set it, to open stored data at the time at which it was written. */
+    @SuppressWarnings("NonFinalStaticField")
+    static volatile long wallOffsetMillis;
+
     private final NodeEventLoop loop;
     private final long originNanos = System.nanoTime();
 
@@ -19,7 +23,7 @@ public final class SystemClock implements Clock {
 
     @Override
     public long getWallMillis() {
-        return System.currentTimeMillis();
+        return System.currentTimeMillis() + wallOffsetMillis;
     }
 
     @Override
