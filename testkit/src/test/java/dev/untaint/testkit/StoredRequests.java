@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.spi.ToolProvider;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -106,7 +107,9 @@ final class StoredRequests implements AutoCloseable {
 
     /** Returns the status. The key is also the Idempotency-Key. */
     int runKeyedCommand(String key, Duration retryTimeout, Op... ops) throws InterruptedException {
-        String body = JsonMapper.shared().writeValueAsString(Map.of("ops", Op.toJson(ops)));
+        String body = JsonMapper.shared()
+                .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                .writeValueAsString(Map.of("ops", Op.toJson(ops)));
         try {
             return script.cluster()
                     .getServiceClient()
