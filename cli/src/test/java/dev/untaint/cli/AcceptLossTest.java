@@ -125,6 +125,7 @@ class AcceptLossTest {
         try (AdminClient node = AdminClient.createForNode(
                 cluster.getClusterFile(), cluster.getClusterFile().getLogNode("log-0-0"))) {
             assertThatThrownBy(node::getClusterStatus).hasMessageContaining(REMEDY);
+            assertThatThrownBy(() -> node.get("/v1/containments")).hasMessageContainingAll("503", REMEDY);
         }
         assertThatThrownBy(() -> addToBalance("user", 7)).hasMessageContainingAll("503", REMEDY);
     }

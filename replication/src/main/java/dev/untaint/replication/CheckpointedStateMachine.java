@@ -14,10 +14,16 @@ public interface CheckpointedStateMachine extends ReplicatedStateMachine, AutoCl
     boolean isReadyToLead();
 
     /**
-     * Returns the last time at which a client relied on this history, or 0. A replica never gives up its history for
-     * one that was last used earlier. Any thread may call this one.
+     * Returns the last time at which this history got a client's data, or 0. A replica never gives up its history for
+     * one that was last used earlier, or never. Any thread may call this one.
      */
     long getLastUseMillis();
+
+    /**
+     * Returns whether this history may lack acknowledged writes. No replica gives up its own for such a one. Any thread
+     * may call this one.
+     */
+    boolean isSuspended();
 
     /** The last call. It follows {@link #onLeadershipLost} on a leader. The working directory is then deleted. */
     @Override

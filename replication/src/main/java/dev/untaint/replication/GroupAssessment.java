@@ -83,9 +83,10 @@ final class GroupAssessment {
                 : "";
     }
 
-    /** Returns whether the history of {@code replica} was in use after that of the members. */
-    boolean wasUsedLater(int replica) {
-        return statuses.get(replica).getLastUseMillis() > lineage.lastUseMillis();
+    /** Returns whether the members' history serves, has clients' data, and got some no earlier than {@code replica}. */
+    boolean supersedesHistoryOf(int replica) {
+        return members.stream().anyMatch(member -> statuses.get(member).isServing())
+                && lineage.lastUseMillis() >= Math.max(1, statuses.get(replica).getLastUseMillis());
     }
 
     /**

@@ -70,7 +70,7 @@ final class LineageGuard {
         lossEvidence = isCurrent && assessment.listLastEntries().equals(previousLastEntries) ? evidence : "";
         previousLastEntries = assessment.listLastEntries();
         hasDiverged = isCurrent && evidence.isEmpty() && !isMember;
-        if (hasDiverged && !assessment.wasUsedLater(options.replica())) {
+        if (hasDiverged && assessment.supersedesHistoryOf(options.replica())) {
             replacement = assessment.createInitialLineage(options.replica());
         }
         if (!evidence.isEmpty() || !isMember || isObsolete()) {

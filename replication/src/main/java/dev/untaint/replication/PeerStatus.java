@@ -7,11 +7,19 @@ import java.io.IOException;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
-/** What a replica tells a peer that is rejoining. {@code lineage} is null if the replica has stored none. */
+/**
+ * What a replica tells a peer that is rejoining.
+ *
+ * @param isServing see {@link RaftReplica#isServing}
+ * @param hasBeenCurrent see {@link RaftReplica#hasBeenCurrent}
+ * @param lineage null if the replica has stored none
+ */
 record PeerStatus(
         long term,
         TermIndex lastEntry,
         Health health,
+boolean isServing,
+boolean hasBeenCurrent,
         @Nullable LogLineage lineage) {
     private static final Codec<Encoded> CODEC = Codecs.get(Encoded.class);
 
@@ -20,6 +28,8 @@ record PeerStatus(
             long lastTerm,
             long lastIndex,
             Health health,
+boolean isServing,
+boolean hasBeenCurrent,
             @Nullable LogLineage lineage) {}
 
     /** The ordinals are the wire format. */
@@ -34,7 +44,7 @@ record PeerStatus(
     }
 
     PeerStatus(long term, TermIndex lastEntry, Health health) {
-        this(term, lastEntry, health, null);
+        this(term, lastEntry, health, false, false, null);
     }
 
     static PeerStatus query(PeerNetwork network, int replica) throws IOException {
@@ -49,7 +59,7 @@ record PeerStatus(
         try {
             Encoded status = CODEC.decode(connection.readBytes());
             return new PeerStatus(
-                    status.term, TermIndex.valueOf(status.lastTerm, status.lastIndex), status.health, status.lineage);
+                    status.term, TermIndex.valueOf(status.lastTerm, status.lastIndex), status.health, status.isServing, status.hasBeenCurrent, status.lineage);
         } catch (MalformedDataException | IllegalArgumentException e) {
             throw new IOException("malformed status: " + e.getMessage(), e);
         }
@@ -67,7 +77,7 @@ record PeerStatus(
     }
 
     PeerStatus withLineage(@Nullable LogLineage other) {
-        return new PeerStatus(term, lastEntry, health, other);
+        return new PeerStatus(term, lastEntry, health, isServing, hasBeenCurrent, other);
     }
 
     LogLineage getLineageOrEmpty() {
@@ -103,6 +113,6 @@ record PeerStatus(
 
     private void writeTo(PeerConnection connection) throws IOException {
         connection.writeBytes(
-                CODEC.encode(new Encoded(term, lastEntry.getTerm(), lastEntry.getIndex(), health, lineage)));
+                CODEC.encode(new Encoded(term, lastEntry.getTerm(), lastEntry.getIndex(), health, isServing, hasBeenCurrent, lineage)));
     }
 }

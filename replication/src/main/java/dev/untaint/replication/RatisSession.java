@@ -117,6 +117,20 @@ final class RatisSession implements Closeable {
         return leader == null || isStale ? -1 : RatisTransport.toReplica(leader);
     }
 
+    /** Returns whether a leader is known, and the state machine has applied a command of its term. */
+    boolean hasCommandOfLeader() {
+        return isTermOfLeader(driver.getLastCommandTerm());
+    }
+
+    /** See {@link RaftReplica#isServing}. */
+    boolean isServing() {
+        return isTermOfLeader(driver.getAppliedEntry().getTerm()) && !driver.isSuspended();
+    }
+
+    private boolean isTermOfLeader(long term) {
+        return getLeaderReplica() >= 0 && term == getInfo().getCurrentTerm();
+    }
+
     ReplicaRole getRole() {
         if (!isCaughtUp()) {
             return ReplicaRole.RECOVERING;
@@ -136,7 +150,7 @@ final class RatisSession implements Closeable {
         return new PeerStatus(
                 getInfo().getCurrentTerm(),
                 lastEntry,
-                isCaughtUp() ? PeerStatus.Health.CAUGHT_UP : PeerStatus.Health.RECOVERING);
+                isCaughtUp() ? PeerStatus.Health.CAUGHT_UP : PeerStatus.Health.RECOVERING, isServing(), context.guard().hasBeenCurrent(), null);
     }
 
     /** Raises the bounds in the lineage by what Ratis has learned since the last call. Only the supervisor calls it. */

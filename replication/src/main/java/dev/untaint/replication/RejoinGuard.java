@@ -33,6 +33,7 @@ final class RejoinGuard {
     private long minTerm;
     private volatile @Nullable TermIndex voteFloor;
     private volatile String queryFailure = "";
+    private volatile boolean hasBeenCurrent;
 
     RejoinGuard(ReplicaOptions options, PeerNetwork network, LineageGuard lineage) {
         this.lineage = lineage;
@@ -64,6 +65,9 @@ final class RejoinGuard {
                     .toList());
             if (lineage.admitReplica(assessment, received.size() == statuses.size()) && assessment.isInitialized()) {
                 lowerVoteFloor(assessment.getLastEntry(List.copyOf(statuses.keySet())));
+                if (statuses.entrySet().stream().anyMatch(peer -> assessment.isMember(peer.getKey()) && peer.getValue().hasBeenCurrent())) {
+                    markCurrent();
+                }
             } else if (lineage.hasDiverged()) {
                 resetVoteFloor();
             }
@@ -75,6 +79,15 @@ final class RejoinGuard {
     void resetVoteFloor() {
         statuses.clear();
         voteFloor = null;
+        hasBeenCurrent = false;
+    }
+
+    void markCurrent() {
+        hasBeenCurrent = true;
+    }
+
+    boolean hasBeenCurrent() {
+        return hasBeenCurrent;
     }
 
     void raiseMinTerm(long term) {

@@ -137,6 +137,17 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public boolean hasBeenCurrent() {
+        return guard.hasBeenCurrent();
+    }
+
+    @Override
+    public boolean isServing() {
+        RatisSession current = session;
+        return current != null && current.isServing();
+    }
+
+    @Override
     public String getLossEvidence() {
         return lineage.getLossEvidence();
     }
@@ -331,7 +342,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private boolean awaitVoteFloor() throws IOException {
         while (!guard.hasVoteFloor() && !lineage.isObsolete()) {
             stopReason = lineage.hasDiverged()
-                    ? "this disk holds another history than the other two replicas, and was in use after them"
+                    ? "this disk holds another history than the other two replicas, which have stopped or have no later write"
                     : "waiting for both other replicas, since this disk may be stale" + guard.getQueryFailure();
             if (!sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
                 return false;
@@ -357,6 +368,9 @@ final class ReplicaSupervisor implements RaftReplica {
                     quarantine.deleteIfReplaced(context.network());
                 }
                 started.recordProgress();
+                if (started.hasCommandOfLeader()) {
+                    guard.markCurrent();
+                }
                 if (!started.isCaughtUp()
                         || started.getLeaderReplica() < 0
                         || !getLossEvidence().isEmpty()) {
@@ -440,7 +454,7 @@ final class ReplicaSupervisor implements RaftReplica {
         PeerStatus status = lineage.createStatus(
                 () -> stored != null ? stored : requireSession().getStatus());
         return status.health() == PeerStatus.Health.RECOVERING && quarantine.hasLostData()
-                ? new PeerStatus(status.term(), status.lastEntry(), PeerStatus.Health.TRUNCATED, status.lineage())
+                ? new PeerStatus(status.term(), status.lastEntry(), PeerStatus.Health.TRUNCATED, false, false, status.lineage())
                 : status;
     }
 

@@ -58,6 +58,7 @@ final class StateMachineDriver extends BaseStateMachine {
     private @Nullable Proposer newestProposer;
     private volatile @Nullable Proposer proposer;
     private volatile TermIndex appliedEntry;
+    private volatile long lastCommandTerm;
     private volatile boolean isStopped;
 
     StateMachineDriver(ReplicaContext context, CheckpointedStateMachine machine, Consumer<Throwable> failureListener) {
@@ -68,6 +69,7 @@ final class StateMachineDriver extends BaseStateMachine {
                 new Checkpointer(context, division::join, () -> runOnOwner(this::checkpointIfDue), this::handleFailure);
         segmentNameSync = new SegmentNameSync(context.logFiles());
         appliedEntry = context.checkpoints().getLastEntry();
+        lastCommandTerm = appliedEntry.getTerm();
         deliveredIndex = appliedEntry.getIndex();
         setLastAppliedTermIndex(appliedEntry);
     }
@@ -104,6 +106,14 @@ final class StateMachineDriver extends BaseStateMachine {
 
     long getLastUseMillis() {
         return machine.getLastUseMillis();
+    }
+
+    long getLastCommandTerm() {
+        return lastCommandTerm;
+    }
+
+    boolean isSuspended() {
+        return machine.isSuspended();
     }
 
     long getAppliedIndex() {
@@ -249,6 +259,7 @@ final class StateMachineDriver extends BaseStateMachine {
         }
         if (!commands.isEmpty()) {
             machine.apply(commands);
+            lastCommandTerm = position.getTerm();
         }
         appliedEntry = position;
     }

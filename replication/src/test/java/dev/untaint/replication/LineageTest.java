@@ -98,6 +98,43 @@ class LineageTest {
         group.assertConverges();
     }
 
+    @Test
+    void suspendedHistoryThatWasUsedLaterSetsNoDiskAside() throws IOException {
+        group.stopAll();
+        for (TestReplica replica : group.getReplicas()) {
+            replica.backUpDisk();
+            replica.wipeDisk();
+        }
+        group.startAll();
+        group.commitCommands(1);
+        TestReplica restored = group.getReplicas().getFirst();
+        restored.stop();
+        group.commitCommands(1);
+        group.getOthers(restored).forEach(replica -> replica.getMachine().suspend());
+
+        restored.rollBackDisk();
+        group.start(restored);
+
+        TestGroup.waitUntil("the refusal", () -> restored.getLog().getProblem().contains("another history"));
+        await().during(Duration.ofSeconds(1))
+                .until(() -> Files.notExists(restored.getDirectory().resolve("set-aside")));
+    }
+
+    @Test
+    void replicasAreCurrentOnlyAfterACommandOfARunningLeader() throws IOException {
+        group.stopAll();
+        group.startAll();
+        TestReplica follower = group.getOthers(group.awaitLeader()).getFirst();
+        TestGroup.waitUntil("the replay", () -> follower.getLog().isServing());
+        assertThat(follower.getLog().hasBeenCurrent()).isFalse();
+        group.commitCommands(1);
+
+        follower.stop();
+        group.start(follower);
+
+        TestGroup.waitUntil("the leader's command", () -> follower.getLog().hasBeenCurrent());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void twoLostDisksStopTheGroupUntilTheLossIsAccepted(boolean areEmpty) throws IOException {

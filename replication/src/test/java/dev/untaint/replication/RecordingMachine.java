@@ -24,6 +24,7 @@ final class RecordingMachine implements CheckpointedStateMachine {
     private volatile long leaderTerm;
     private volatile boolean shouldFailNextApply;
     private volatile boolean isLeaderIdle;
+    private volatile boolean isSuspended;
     private volatile boolean isReadyToLead = true;
 
     RecordingMachine(Thread ownerThread, Path workingDirectory, @Nullable Path checkpointDirectory) throws IOException {
@@ -147,5 +148,14 @@ final class RecordingMachine implements CheckpointedStateMachine {
     public long getLastUseMillis() {
         List<Long> applied = getIds();
         return applied.isEmpty() ? 0 : applied.getLast() + 1;
+    }
+
+    void suspend() {
+        isSuspended = true;
+    }
+
+    @Override
+    public boolean isSuspended() {
+        return isSuspended;
     }
 }

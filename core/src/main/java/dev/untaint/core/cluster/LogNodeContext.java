@@ -1,5 +1,6 @@
 package dev.untaint.core.cluster;
 
+import java.util.function.IntSupplier;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.ShardMessage;
@@ -8,6 +9,7 @@ import java.util.function.Supplier;
 /**
  * What the log group and the coordinator of one log node share. It outlives their state machines.
  *
+ * @param fileGroupCount the log groups of the cluster file, which the layout may not have yet, or may have lost
  * @param retentionMillis how long history is kept
  * @param maxClosureSize larger closures are refused
  * @param tracerBudget a closure that needs more memory spills to disk
@@ -15,6 +17,7 @@ import java.util.function.Supplier;
 public record LogNodeContext(
         int nodeId,
         Supplier<Topology> topology,
+ IntSupplier fileGroupCount,
         Environment environment,
         ClusterClock clusterClock,
         long retentionMillis,
@@ -24,6 +27,7 @@ public record LogNodeContext(
     public LogNodeContext(
             int nodeId,
             Supplier<Topology> topology,
+ IntSupplier fileGroupCount,
             Environment environment,
             ClusterClock clusterClock,
             long retentionMillis,
@@ -31,7 +35,7 @@ public record LogNodeContext(
             MemoryBudget tracerBudget) {
         this(
                 nodeId,
-                topology,
+                topology, fileGroupCount,
                 environment,
                 clusterClock,
                 retentionMillis,
@@ -42,7 +46,7 @@ public record LogNodeContext(
 
     public LogNodeContext withEnvironment(Environment other) {
         return new LogNodeContext(
-                nodeId, topology, other, clusterClock, retentionMillis, maxClosureSize, tracerBudget, shardAddresses);
+                nodeId, topology, fileGroupCount, other, clusterClock, retentionMillis, maxClosureSize, tracerBudget, shardAddresses);
     }
 
     public int getGroup() {

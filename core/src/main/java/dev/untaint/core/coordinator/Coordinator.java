@@ -41,7 +41,6 @@ public final class Coordinator implements ReplicatedStateMachine {
     private final ReplicatedLog log;
     private final MetadataState state;
     private final Map<Long, RepairProgress> progressByRepair = new HashMap<>();
-    private final long createdMillis;
     private @Nullable LossGuard guard;
     private @Nullable MetadataResumption resumption;
     private @Nullable CoordinatorLeader leader;
@@ -58,11 +57,6 @@ public final class Coordinator implements ReplicatedStateMachine {
             return IntStream.range(0, state.getLayout().getTopology().getGroupCount())
                     .boxed()
                     .toList();
-        }
-
-        @Override
-        public long getCreatedMillis() {
-            return createdMillis;
         }
 
         @Override
@@ -95,7 +89,6 @@ public final class Coordinator implements ReplicatedStateMachine {
     public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
         this.node = node;
         this.log = log;
-        this.createdMillis = node.getMonotonicMillis();
         this.state = new MetadataState(node.topology().get(), snapshot);
     }
 
@@ -198,6 +191,11 @@ public final class Coordinator implements ReplicatedStateMachine {
     /** Returns whether this replica leads, and no run, repair, resubmission or layout transfer is in progress. */
     public boolean isLeaderIdle() {
         return leader != null && leader.isIdle();
+    }
+
+    /** Returns the log groups that must check this log before {@link #submit} accepts a command. */
+    public List<Integer> listAwaitedGroups() {
+        return guard == null ? List.of() : guard.listAwaitedLogIds();
     }
 
     /** Proposes an administrator's command, and calls back with its outcome. */

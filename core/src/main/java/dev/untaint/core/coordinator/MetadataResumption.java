@@ -73,7 +73,8 @@ final class MetadataResumption {
         }
         int epoch = state.getEpoch();
         int groupCount = term.groups.getGroupCount();
-        List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
+        // The lost entries may have added any group of the file.
+        List<Integer> groups = IntStream.range(0, Math.max(groupCount, term.node.fileGroupCount().getAsInt())).boxed().toList();
         Map<Integer, StateReply> replies = collector.collectReplies(new StateRequest(epoch + 1, 0), groups);
         if (replies.keySet().containsAll(groups)) {
             term.propose(createAdoption(replies.values()), _ -> {

@@ -162,14 +162,23 @@ final class GroupLeader {
     private boolean mayOpenStream(int shardId, @Nullable StreamReceipt receipt) {
         return (receipt == null || checkReceipt(shardId, receipt) != StreamLineages.Verdict.LOG_LOSS)
                 && guard.isConfirmed()
+                && !shouldAwaitOwner(shardId, receipt)
                 && resumption.mayOpenStreams();
+    }
+
+    /** A process without a store is no witness. The one that has the store may know of entries that this log lacks. */
+    private boolean shouldAwaitOwner(int shardId, @Nullable StreamReceipt receipt) {
+        return guard.isAwaitingReceipts()
+                && (receipt == null || receipt.getWriterEpoch() == 0)
+                && term.state.getStream(shardId).writerEpoch() > 0
+                && !hasChangedInTerm(shardId);
     }
 
     private StreamLineages.Verdict checkReceipt(int shardId, StreamReceipt receipt) {
         StreamLineages.Verdict verdict = term.state
                 .getStreamLineages()
                 .checkReceipt(shardId, term.node.shardAddresses().getNodeId(shardId), receipt);
-        if (verdict == StreamLineages.Verdict.LOG_LOSS && !hasExtendedStream(shardId)) {
+        if (verdict == StreamLineages.Verdict.LOG_LOSS && !(term.state.hasSteps() && hasExtendedStream(shardId))) {
             ShardInfo shard = term.state.getLayout().getTopology().findShard(shardId);
             guard.reportLoss((shard == null ? "shard_id " + shardId : shard.getName())
                     + " has acknowledgements that this log lacks (up to position "
@@ -182,17 +191,20 @@ final class GroupLeader {
 
     /**
      * Returns whether the sender has opened or appended to its stream in this term. A log loses nothing within a term,
-     * so that sender's claim of a loss is false, and must not stop the other services.
+     * so that sender's claim of a loss is false, and must not stop the other services. In a log without steps, the sender
+     * may have got its disk back since.
      */
     private boolean hasExtendedStream(int shardId) {
-        StreamState stream = term.state.getStream(shardId);
-        StreamState initial = initialStreams.get(shardId);
-        return stream.writerEpoch() > 0
+        return term.state.getStream(shardId).writerEpoch() > 0
                 && term.state.getStreamOwners().getOwnerNodeId(shardId)
                         == term.node.shardAddresses().getNodeId(shardId)
-                && (initial == null
-                        || initial.writerEpoch() != stream.writerEpoch()
-                        || initial.sequence() != stream.sequence());
+                && hasChangedInTerm(shardId);
+    }
+
+    private boolean hasChangedInTerm(int shardId) {
+        StreamState stream = term.state.getStream(shardId);
+        StreamState initial = initialStreams.get(shardId);
+        return initial == null || initial.writerEpoch() != stream.writerEpoch() || initial.sequence() != stream.sequence();
     }
 
     /** Returns whether neither log has lost entries. Each member group had prepared every repair that committed. */

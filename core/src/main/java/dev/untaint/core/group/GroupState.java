@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
@@ -46,6 +47,11 @@ final class GroupState {
     private long expiredBeforeMillis;
     private Policy policy;
 
+    /** Not part of a checkpoint, whose records are assumed to include steps. */
+    private boolean hasSteps;
+
+    private volatile long lastStepMillis;
+
     GroupState(int group, Topology topology, GroupSnapshot snapshot, HistoryWriter history) {
         this.history = history;
         snapshot.streams().forEach(stream -> streams.put(stream.shardId(), stream));
@@ -58,6 +64,7 @@ final class GroupState {
         expiredBeforeMillis = snapshot.expiredBeforeMillis();
         layout = new GroupLayout(group, topology, snapshot.layout(), this, history);
         policy = snapshot.policy();
+        hasSteps = snapshot.streams().stream().anyMatch(stream -> stream.endPosition() > 0);
         lineage = new LineageState(group, snapshot.lineage());
         streamLineages = new StreamLineages(this, snapshot.streamLineages());
         streamOwners = new StreamOwners(snapshot.streamOwners());
@@ -128,7 +135,10 @@ final class GroupState {
                 }
             }
             case GroupCommand.Expire expiry -> applyExpiry(expiry);
-            case GroupCommand.LayoutCommand layoutCommand -> layout.apply(layoutCommand);
+            case GroupCommand.LayoutCommand layoutCommand -> {
+                hasSteps |= layoutCommand instanceof GroupCommand.AddCopy;
+                layout.apply(layoutCommand);
+            }
             case GroupCommand.SavePolicy(Policy next) -> policy = next.version() > policy.version() ? next : policy;
             case GroupCommand.Barrier _ -> {}
         }
@@ -150,6 +160,10 @@ final class GroupState {
                         append.firstPosition(),
                         append.records(),
                         command.timeMillis());
+                if (RecordView.containsStep(append.records(), append.records().length)) {
+                    hasSteps = true;
+                    lastStepMillis = Math.max(getLastStepMillis(), command.timeMillis());
+                }
             }
             streams.put(command.shardId(), stream.withAppend(append));
             streamOwners.setLeaseExtension(command.shardId(), append.leaseExtensionMillis());
@@ -238,6 +252,15 @@ final class GroupState {
     void setCommits(List<StreamMessage.Commit> allCommits) {
         commits.clear();
         commits.addAll(allCommits);
+    }
+
+    /** Returns whether the log may have clients' data. A shard appends other records without any client. */
+    boolean hasSteps() {
+        return hasSteps;
+    }
+
+    long getLastStepMillis() {
+        return lastStepMillis;
     }
 
     LineageState getLineage() {

@@ -41,7 +41,6 @@ public final class LogGroup implements ReplicatedStateMachine {
     private final GroupState state;
     private final ClosureSpiller closureSpiller;
     private final TracerWarmUp warmUp;
-    private final long createdMillis;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
     private volatile long lastAppendMillis;
@@ -56,11 +55,6 @@ public final class LogGroup implements ReplicatedStateMachine {
         @Override
         public List<Integer> listWitnessLogIds() {
             return List.of(LogIds.METADATA);
-        }
-
-        @Override
-        public long getCreatedMillis() {
-            return createdMillis;
         }
 
         @Override
@@ -82,7 +76,6 @@ public final class LogGroup implements ReplicatedStateMachine {
     public LogGroup(LogNodeContext node, ReplicatedLog log, GroupSnapshot snapshot, HistoryWriter history) {
         this.node = node;
         this.log = log;
-        this.createdMillis = node.getMonotonicMillis();
         this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
         this.closureSpiller = new ClosureSpiller(node, state);
         this.warmUp = new TracerWarmUp(node, state);
@@ -168,6 +161,11 @@ public final class LogGroup implements ReplicatedStateMachine {
     /** Returns the time of the last append or heartbeat that this instance has applied, or 0. Any thread may call. */
     public long getLastAppendMillis() {
         return lastAppendMillis;
+    }
+
+    /** Returns the time of the last step that this instance has applied, or 0. Any thread may call. */
+    public long getLastStepMillis() {
+        return state.getLastStepMillis();
     }
 
     public boolean isLeader() {

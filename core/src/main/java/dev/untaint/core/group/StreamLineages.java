@@ -15,7 +15,7 @@ public final class StreamLineages {
     enum Verdict {
         /** The log has everything that the receipt covers, or another group holds the stream. */
         CONSISTENT,
-        /** The shard's store is of a history that had ended when the present one began, or whose loss was accepted. */
+        /** The shard's store is of a history that the present one supersedes, or whose loss was accepted. */
         OBSOLETE_STORE,
         LOG_LOSS
     }
@@ -62,6 +62,7 @@ public final class StreamLineages {
     /** A branch that another node has started makes no receipt obsolete, since that node could not know of it. */
     Verdict checkReceipt(int shardId, int nodeId, StreamReceipt receipt) {
         long presentSinceMillis;
+        boolean isOtherHistory = false;
         if (state.getLayout().holdsStream(shardId)) {
             StreamState stream = state.getStream(shardId);
             if (get(shardId).contains(receipt.mark(), stream.endPosition())
@@ -71,15 +72,21 @@ public final class StreamLineages {
             if (get(shardId).hasPruned(receipt.mark())) {
                 return Verdict.OBSOLETE_STORE;
             }
+            long originMillis = get(shardId).originMillis();
+            isOtherHistory = originMillis != 0 && originMillis != receipt.mark().originMillis();
             presentSinceMillis = Math.max(
-                    get(shardId).originMillis(), state.getStreamOwners().getWriterEpoch(shardId, nodeId));
+                    originMillis, state.getStreamOwners().getWriterEpoch(shardId, nodeId));
         } else if (receipt.getWriterEpoch() > 0
                 && state.getLayout().getTopology().findShard(shardId) == null) {
             presentSinceMillis = state.getLineage().getOriginMillis(); // The log may have lost the shard's split.
         } else {
             return Verdict.CONSISTENT;
         }
-        return receipt.timeMillis() < presentSinceMillis
+        // A history without steps never replaces one with steps, whichever began later.
+        boolean isSuperseded = receipt.hasSteps()
+                ? state.hasSteps() && receipt.timeMillis() < presentSinceMillis
+                : isOtherHistory || receipt.getWriterEpoch() < presentSinceMillis;
+        return isSuperseded
                         || state.getLineage().getAcceptance().covers(receipt.mark())
                 ? Verdict.OBSOLETE_STORE
                 : Verdict.LOG_LOSS;

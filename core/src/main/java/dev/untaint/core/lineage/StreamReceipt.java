@@ -5,7 +5,7 @@ package dev.untaint.core.lineage;
  * It is stored without a schema version.
  *
  * @param sequence the last acknowledged append of the mark's branch, heartbeats included
- * @param timeMillis the cluster time of the acknowledgement
+ * @param timeMillis a cluster time at which the shard was still part of that history, or 0 if its stream has no step
  */
 public record StreamReceipt(HistoryMark mark, long sequence, long timeMillis) {
     public static final StreamReceipt EMPTY = new StreamReceipt(HistoryMark.EMPTY, 0, 0);
@@ -13,5 +13,9 @@ public record StreamReceipt(HistoryMark mark, long sequence, long timeMillis) {
     /** Returns 0 if the shard has never opened its stream. */
     public long getWriterEpoch() {
         return mark.branch().startMillis();
+    }
+
+    public boolean hasSteps() {
+        return timeMillis != 0;
     }
 }

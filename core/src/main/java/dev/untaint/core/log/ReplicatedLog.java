@@ -27,4 +27,12 @@ public interface ReplicatedLog {
     default LossAcceptance getLossAcceptance() {
         return LossAcceptance.NONE;
     }
+
+    /**
+     * Returns whether this replica, since its process started, has applied a command of a term that still had its
+     * leader, or has joined a peer that had. Until then, all that it knows may be from old disks.
+     */
+    default boolean hasBeenCurrent() {
+        return false;
+    }
 }

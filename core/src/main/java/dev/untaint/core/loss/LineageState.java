@@ -124,8 +124,8 @@ public final class LineageState {
             return LogIds.describeStop(logId, evidence);
         }
         return resuming
-                ? LogIds.getName(logId) + " resumes after an accepted loss, for which it needs the other groups"
-                        + (logId == LogIds.METADATA ? "" : " and its shards")
+                ? LogIds.getName(logId) + " resumes after an accepted loss, for which it needs "
+                        + (logId == LogIds.METADATA ? "every log group of the cluster file" : "the other groups and its shards")
                 : "";
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.core.loss;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ReconcileLoop;
@@ -32,11 +34,11 @@ public final class LossGuard {
     /** A new leader waits this long for its witnesses, so that one that is down stops nothing. */
     private static final long CONFIRMATION_TIMEOUT_MILLIS = 2_000;
 
-    /**
-     * A leader that is elected this soon after its state machine was loaded may be on old disks. It and its successors
-     * wait for the witnesses without a timeout.
-     */
-    private static final long RESTART_MILLIS = 10_000;
+    /** After a restart, the wait for a group of the cluster file that the layout lacks. It may never have started. */
+    private static final long UNLISTED_GROUP_TIMEOUT_MILLIS = 10_000;
+
+    /** After the witnesses have confirmed a restarted log, each running shard reports its receipt within this time. */
+    private static final long RECEIPT_TIMEOUT_MILLIS = 5_000;
 
     /** A log group's position changes with every write, so the metadata group saves it only this often. */
     private static final long GROUP_RECEIPT_INTERVAL_MILLIS = 1_000;
@@ -46,9 +48,6 @@ public final class LossGuard {
         byte[] encodeCommand(LineageCommand command);
 
         List<Integer> listWitnessLogIds();
-
-        /** Returns the monotonic time at which this instance was created. */
-        long getCreatedMillis();
 
         /** Starts the leader role, which proposes to {@code log} in {@code term}. It has no unapplied proposals. */
         void startLeader(ReplicatedLog log, long term);
@@ -77,11 +76,19 @@ public final class LossGuard {
     private final long term;
     private final Machine machine;
     private final ReconcileLoop loop;
-    private final long confirmationDeadlineMillis;
+    private final long startMillis;
+
+    /** The groups of the cluster file, for the metadata group. Its lost entries may have added any of them. */
+    private final List<Integer> fileLogIds;
+
     private final Map<Integer, Witness> witnesses = new TreeMap<>();
     private long nextCheckMillis = Long.MIN_VALUE;
     private long nextSaveMillis = Long.MIN_VALUE;
+    private long receiptDeadlineMillis = Long.MAX_VALUE;
+
+    /** The replicas may all have restarted on old disks, so the witnesses have no timeout. */
     private boolean unchecked;
+
     private boolean branchProposed;
     private boolean savingReceipts;
     /** A command that stops or resumes the log is proposed, and not yet applied. */
@@ -93,8 +100,12 @@ public final class LossGuard {
         this.log = log;
         this.term = term;
         this.machine = machine;
-        confirmationDeadlineMillis = node.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS;
-        unchecked = state.isUnchecked() || node.getMonotonicMillis() - machine.getCreatedMillis() < RESTART_MILLIS;
+        startMillis = node.getMonotonicMillis();
+        // An earlier leader since the restart has logged whether it was unchecked itself.
+        unchecked = state.isUnchecked() || !log.hasBeenCurrent();
+        fileLogIds = IntStream.range(0, state.getLogId() == LogIds.METADATA ? node.fileGroupCount().getAsInt() : 0)
+                .boxed()
+                .toList();
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
     }
 
@@ -140,20 +151,34 @@ public final class LossGuard {
      * from a witness may be empty because it has lost everything, so it waits without a timeout.
      */
     public boolean isConfirmed() {
-        return machine.listWitnessLogIds().stream().allMatch(this::isConfirmedBy);
+        return listAwaitedLogIds().isEmpty();
+    }
+
+    /** Returns the witnesses that {@link #isConfirmed} waits for. */
+    public List<Integer> listAwaitedLogIds() {
+        Stream<Integer> awaited = machine.listWitnessLogIds().stream().filter(logId -> !isConfirmedBy(logId));
+        if (unchecked && node.getMonotonicMillis() - startMillis < UNLISTED_GROUP_TIMEOUT_MILLIS) {
+            awaited = Stream.concat(awaited, fileLogIds.stream().filter(logId -> !getWitness(logId).hasChecked));
+        }
+        return awaited.distinct().toList();
+    }
+
+    /** Returns whether the replicas have restarted so recently that a running shard may have yet to report a loss. */
+    public boolean isAwaitingReceipts() {
+        return unchecked;
     }
 
     private boolean isConfirmedBy(int logId) {
         Witness witness = getWitness(logId);
         return witness.hasChecked
                 || (!unchecked
-                        && node.getMonotonicMillis() >= confirmationDeadlineMillis
+                        && node.getMonotonicMillis() - startMillis >= CONFIRMATION_TIMEOUT_MILLIS
                         && !witness.receipt.mark().equals(HistoryMark.EMPTY));
     }
 
     private boolean mayConfirm(int logId) {
         return logId != NodeIds.METADATA_GROUP
-                || machine.listWitnessLogIds().stream().allMatch(other -> other == logId || isConfirmedBy(other));
+                || listAwaitedLogIds().stream().allMatch(other -> other == logId);
     }
 
     /** Takes the checks and their confirmations, and ignores other messages. */
@@ -221,8 +246,12 @@ public final class LossGuard {
             return;
         }
         if (unchecked && isConfirmed()) {
-            unchecked = false;
-            propose(new LineageCommand.SetUnchecked(false));
+            long now = node.getMonotonicMillis();
+            receiptDeadlineMillis = Math.min(receiptDeadlineMillis, now + RECEIPT_TIMEOUT_MILLIS);
+            if (state.getLogId() == LogIds.METADATA || now >= receiptDeadlineMillis) {
+                unchecked = false;
+                propose(new LineageCommand.SetUnchecked(false));
+            }
         }
         if (!branchProposed) {
             node.clusterClock().findMillis().ifPresent(timeMillis -> {

@@ -79,6 +79,23 @@ public final class RecordView {
         }
     }
 
+    /** Returns whether the first {@code byteCount} bytes of {@code records}, each a byte string, have a step. */
+    public static boolean containsStep(byte[] records, int byteCount) {
+        ByteReader frames = new ByteReader(records, 0, byteCount);
+        while (frames.hasRemaining()) {
+            int length = frames.skipBytes();
+            if (isStepHeader(records[frames.getPosition() - length])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the encoded record that begins with {@code firstByte} is a step. */
+    public static boolean isStepHeader(byte firstByte) {
+        return Byte.toUnsignedInt(firstByte) >= STEP || firstByte == StreamRecordCodec.STEP_VERSION_2;
+    }
+
     public RecordView wrap(byte[] bytes, int offset, int length) {
         reader.reset(bytes, offset, length);
         readHeader();

@@ -72,7 +72,12 @@ final class GroupMachine extends HostedMachine<LogGroup> {
 
     @Override
     public long getLastUseMillis() {
-        return machine.getLastAppendMillis();
+        return machine.getLastStepMillis();
+    }
+
+    @Override
+    public boolean isSuspended() {
+        return machine.getLineage().isStopped();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.untaint.server.replica;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.loss.LogIds;
@@ -20,9 +23,20 @@ import org.slf4j.LoggerFactory;
 public final class LossMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LossMonitor.class);
 
+    /** Within this time of an election, each running shard has had its receipt checked. */
+    private static final long RECEIPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final Map<Integer, RaftReplica> logs = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
     private final Map<Integer, LineageState> lineages = new ConcurrentHashMap<>();
+    private final BooleanSupplier hasRecentAppend;
     private String loggedReason = "";
+    private long leaderlessNanos = System.nanoTime();
+    private boolean checkedByShards;
+
+    /** {@code hasRecentAppend} returns whether a shard has just appended to this node's log group. */
+    LossMonitor(BooleanSupplier hasRecentAppend) {
+        this.hasRecentAppend = hasRecentAppend;
+    }
 
     void addLog(int logId, RaftReplica log) {
         logs.put(logId, log);
@@ -51,6 +65,27 @@ public final class LossMonitor {
     String getStopReason(int logId) {
         String evidence = getEvidence(logId);
         return evidence.isEmpty() ? "" : LogIds.describeStop(logId, evidence);
+    }
+
+    /**
+     * Returns why the metadata state may lack acknowledged decisions. If all logs have lost data together, only shards
+     * can detect that, and they stop log group 0, which has the same disks. Only the owner thread calls it.
+     */
+    public String getSharedDiskError() {
+        updateShardCheck();
+        String reason = getStopReason(NodeIds.METADATA_GROUP);
+        return reason.isEmpty() && !checkedByShards ? "the shards have yet to check log group 0" : reason;
+    }
+
+    /** Only the owner thread calls it. */
+    void updateShardCheck() {
+        RaftReplica log = logs.get(NodeIds.METADATA_GROUP);
+        if (log == null || log.getLeaderReplica() < 0) {
+            leaderlessNanos = System.nanoTime();
+        } else if (!checkedByShards) {
+            checkedByShards =
+                    System.nanoTime() - leaderlessNanos > RECEIPT_TIMEOUT_NANOS || hasRecentAppend.getAsBoolean();
+        }
     }
 
     /** Applies to all logs of this node: they share its disk, so each may have lost entries that nobody witnessed. */

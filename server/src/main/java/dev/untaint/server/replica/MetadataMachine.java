@@ -16,15 +16,17 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
     private static final String STATE_FILE = "metadata.state";
 
     private final LongSupplier groupUseMillis;
+    private final RaftReplica groupLog;
 
     private MetadataMachine(
-            Coordinator coordinator, FailureGuard guard, ClusterClock clusterClock, LongSupplier groupUseMillis) {
+            Coordinator coordinator, FailureGuard guard, ClusterClock clusterClock, LongSupplier groupUseMillis, RaftReplica groupLog) {
         super(coordinator, guard, clusterClock);
         this.groupUseMillis = groupUseMillis;
+        this.groupLog = groupLog;
     }
 
     static MetadataMachine open(
-            LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory, LongSupplier groupUseMillis)
+            LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory, LongSupplier groupUseMillis, RaftReplica groupLog)
             throws IOException {
         MetadataSnapshot snapshot = checkpointDirectory == null
                 ? MetadataSnapshot.EMPTY
@@ -34,13 +36,19 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
                 new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot),
                 guard,
                 node.clusterClock(),
-                groupUseMillis);
+                groupUseMillis, groupLog);
     }
 
     /** The metadata group can be idle for weeks. It is in use whenever log group 0, on the same disk, is. */
     @Override
     public long getLastUseMillis() {
         return groupUseMillis.getAsLong();
+    }
+
+    /** A loss that only a shard witnesses stops log group 0 alone. */
+    @Override
+    public boolean isSuspended() {
+        return machine.getLineage().isStopped() || !groupLog.isServing();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.Authority;
@@ -68,7 +69,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final PlacementFollower placement;
     private final ShardAddresses.Receiver dispatcher = this::dispatchMessage;
     private final ShardInspections inspections;
-    private final LossMonitor losses = new LossMonitor();
+    private final LossMonitor losses = new LossMonitor(this::hasRecentAppend);
     private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
@@ -91,6 +92,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         context = new LogNodeContext(
                 config.getNodeId(),
                 () -> getTopology(initialTopology),
+() -> fileGroupCount,
                 environment,
                 host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> fileGroupCount, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
@@ -130,7 +132,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     METADATA_CHECKPOINT_BYTES,
                     (log, _, checkpointDirectory) -> {
                         MetadataMachine machine =
-                                MetadataMachine.open(context, log, checkpointDirectory, this::getGroupUseMillis);
+                                MetadataMachine.open(context, log, checkpointDirectory, this::getGroupUseMillis, replicas.getFirst().log);
                         metadata = machine;
                         losses.setLineage(machine.machine.getLineage());
                         return machine;
@@ -140,8 +142,16 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         periodicCheck = host.getLoop().scheduleRepeatedly(CHECK_INTERVAL_MILLIS, () -> {
             followClusterFile();
             losses.logChange();
+            losses.updateShardCheck();
             placement.sendHeartbeat(Integer.MAX_VALUE, null);
         });
+    }
+
+    private boolean hasRecentAppend() {
+        LogGroup own = findGroup();
+        return own != null
+                && own.getLastAppendMillis()
+                        > context.clusterClock().findMillis().orElse(Long.MAX_VALUE) - Leases.DURATION_MILLIS;
     }
 
     private long getGroupUseMillis() {

@@ -109,6 +109,7 @@ public final class DurableState {
         var follower = new LogNodeContext(
                 NodeIds.ofLogNode(group, 0),
                 node.topology(),
+node.fileGroupCount(),
                 node.environment(),
                 node.clusterClock(),
                 node.retentionMillis(),

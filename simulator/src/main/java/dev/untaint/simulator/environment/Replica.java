@@ -15,12 +15,14 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     private final SimulatedProcess process;
     private M stateMachine;
     private int appliedCount;
+    private boolean hasBeenCurrent;
     private long leaderTerm = NOT_LEADING;
     private long pendingBytes;
     private int leaderReplica = -1;
     private long stepDownMicros = Long.MAX_VALUE;
 
     Replica(ReplicaSet<M> replicaSet, LogNodeContext node, SimulatedProcess process, ReplicaSet.SavedState<M> saved) {
+        hasBeenCurrent = replicaSet.hasCurrentReplica();
         this.replicaSet = replicaSet;
         this.node = node;
         this.process = process;
@@ -77,6 +79,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
         if (term > leaderTerm) {
             stepDown();
         }
+        hasBeenCurrent |= appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term;
         leaderReplica = currentLeaderReplica;
         stepDownMicros = nextStepDownMicros;
     }
@@ -129,5 +132,10 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     @Override
     public LossAcceptance getLossAcceptance() {
         return replicaSet.getLossAcceptance();
+    }
+
+    @Override
+    public boolean hasBeenCurrent() {
+        return hasBeenCurrent;
     }
 }

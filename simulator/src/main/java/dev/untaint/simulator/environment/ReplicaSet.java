@@ -127,6 +127,10 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         return lossAcceptance;
     }
 
+    boolean hasCurrentReplica() {
+        return replicas.stream().anyMatch(replica -> !replica.getProcess().isCrashed() && replica.hasBeenCurrent());
+    }
+
     Entry getEntry(int index) {
         return entries.get(index);
     }

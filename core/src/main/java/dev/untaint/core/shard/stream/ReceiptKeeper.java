@@ -32,12 +32,16 @@ public final class ReceiptKeeper {
     private long timeMillis;
     private long savedSequence;
     private long savedPosition;
+    private boolean savedHasSteps;
     private long saveMillis = Long.MIN_VALUE;
     private long checkMillis;
     private long prefetchedCopyId;
     private boolean settingAside;
     private boolean saving;
     private boolean checking;
+
+    /** This process has been part of the history, so that a log of another one has replaced it meanwhile. */
+    private boolean hasHadContact;
     /** The store is of another history, and has yet to be set aside. */
     private boolean storeObsolete;
 
@@ -53,13 +57,23 @@ public final class ReceiptKeeper {
         if (mark == null) {
             storeWriter.submit(this::readReceipt, receipt -> {
                 setReceipt(receipt);
+                if (receipt.hasSteps()) {
+                    storeWriter.markHasSteps();
+                }
                 onLoaded.run();
             });
         }
     }
 
+    /** Returns the receipt to send. While the process runs, its history does not end, so no later one supersedes it. */
     public @Nullable StreamReceipt findReceipt() {
-        return mark == null ? null : new StreamReceipt(mark.withPosition(position), sequence, timeMillis);
+        return createReceipt(hasHadContact ? Long.MAX_VALUE : timeMillis);
+    }
+
+    private @Nullable StreamReceipt createReceipt(long untilMillis) {
+        return mark == null
+                ? null
+                : new StreamReceipt(mark.withPosition(position), sequence, storeWriter.hasSteps() ? untilMillis : 0);
     }
 
     /** Starts the receipt of the new branch. Returns false if the store is of another history, and is set aside. */
@@ -162,7 +176,7 @@ public final class ReceiptKeeper {
     }
 
     public void saveIfChanged() {
-        if (sequence != savedSequence || position != savedPosition) {
+        if (sequence != savedSequence || position != savedPosition || storeWriter.hasSteps() != savedHasSteps) {
             saveReceipt(false);
         }
     }
@@ -180,6 +194,7 @@ public final class ReceiptKeeper {
 
     private void recordContact() {
         checking = false;
+        hasHadContact = true;
         context.groupStopReason = "";
         checkMillis = context.getMonotonicMillis() + CHECK_INTERVAL_MILLIS;
     }
@@ -190,23 +205,28 @@ public final class ReceiptKeeper {
         sequence = receipt.sequence();
         savedSequence = sequence;
         savedPosition = position;
+        savedHasSteps = receipt.hasSteps();
         timeMillis = receipt.timeMillis();
     }
 
-    /** Runs on a background thread. The store may have records that are newer than the saved receipt. */
+    /** Runs on a background thread. The store may have records, also steps, that are newer than the saved receipt. */
     private StreamReceipt readReceipt() {
         byte[] bytes = context.store.readReceipt();
         StreamReceipt saved = bytes == null ? StreamReceipt.EMPTY : CODEC.decode(bytes);
         long lastPosition = Math.max(saved.mark().position(), context.store.getAppliedPosition());
-        return new StreamReceipt(saved.mark().withPosition(lastPosition), saved.sequence(), saved.timeMillis());
+        long untilMillis = !saved.hasSteps() && lastPosition > saved.mark().position()
+                ? Math.max(1, saved.getWriterEpoch())
+                : saved.timeMillis();
+        return new StreamReceipt(saved.mark().withPosition(lastPosition), saved.sequence(), untilMillis);
     }
 
     private void saveReceipt(boolean shouldSync) {
-        StreamReceipt receipt = findReceipt();
+        StreamReceipt receipt = createReceipt(timeMillis);
         if (receipt == null) {
             return;
         }
         saving = true;
+        savedHasSteps = receipt.hasSteps();
         savedSequence = sequence;
         savedPosition = position;
         saveMillis = context.getMonotonicMillis() + SAVE_INTERVAL_MILLIS;

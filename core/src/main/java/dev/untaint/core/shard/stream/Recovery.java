@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.stream;
 
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.StreamRecord;
@@ -123,6 +124,10 @@ public final class Recovery {
         // A base page may restart the recovery, which sends the next fetch at once.
         fetch = null;
         pageCount++;
+        if (!(fetched.page() instanceof StreamPage.Records fetchedRecords)
+                || fetchedRecords.records().stream().anyMatch(record -> RecordView.isStepHeader(record[0]))) {
+            session.storeWriter.markHasSteps();
+        }
         switch (fetched.page()) {
             case StreamPage.Records page -> {
                 long storePosition = toStorePosition(page.lastPosition());

@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.stream;
 
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.record.StreamRecord;
@@ -45,6 +46,7 @@ public final class StoreWriter {
     private long flushMillis;
     private long appliedPosition;
     private boolean running;
+    private boolean hasSteps;
     private @Nullable Runnable onStopped;
     private @Nullable Runnable onNextWrite;
 
@@ -92,10 +94,20 @@ public final class StoreWriter {
         return backlogBytes;
     }
 
+    /** Returns whether the stream may have clients' data. A shard appends other records without any client. */
+    boolean hasSteps() {
+        return hasSteps;
+    }
+
+    void markHasSteps() {
+        hasSteps = true;
+    }
+
     void addRecords(RecordBatch batch) {
         if (batch.recordCount == 0) {
             return;
         }
+        hasSteps = hasSteps || RecordView.containsStep(batch.encoded.getArray(), batch.encoded.size());
         if (collected.isEmpty()) {
             flushMillis = context.getMonotonicMillis() + FLUSH_MILLIS;
         }
@@ -154,6 +166,7 @@ public final class StoreWriter {
     /** Empties a store that belongs to another history than the stream, without deleting it. */
     void setAside(Runnable onDone) {
         context.count(Counter.STORES_SET_ASIDE);
+        hasSteps = false;
         submit(
                 () -> {
                     context.store.setAside();

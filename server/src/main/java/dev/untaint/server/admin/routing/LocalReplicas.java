@@ -72,7 +72,7 @@ public final class LocalReplicas {
             return;
         }
         CompletableFuture<Boolean> confirmation = call(result -> {
-            Coordinator coordinator = getLeadingCoordinator();
+            Coordinator coordinator = getConfirmedCoordinator();
             if (barrier == null || !barrier.belongsTo(coordinator)) {
                 barrier = new LeadershipBarrier(coordinator);
             }
@@ -116,7 +116,7 @@ public final class LocalReplicas {
 
     /** Returns the id of the repair that {@code command} concerned, or throws its error. */
     public long submit(MetadataCommand command) {
-        CommandResult outcome = call(result -> getLeadingCoordinator().submit(command, result::complete));
+        CommandResult outcome = call(result -> getConfirmedCoordinator().submit(command, result::complete));
         return switch (outcome) {
             case CommandResult.Accepted(long repairId) -> repairId;
             case CommandResult.NotFound(String message) -> throw ApiException.createNotFound(message);
@@ -196,10 +196,23 @@ public final class LocalReplicas {
                 shardIds.stream().filter(shardId -> !group.isShardDown(shardId)).toList());
     }
 
+    private Coordinator getConfirmedCoordinator() {
+        Coordinator coordinator = getLeadingCoordinator();
+        List<Integer> groups = coordinator.listAwaitedGroups();
+        if (!groups.isEmpty()) {
+            throw ApiException.createUnavailable("the coordinator waits until these log groups have checked its log: " + groups);
+        }
+        return coordinator;
+    }
+
     private Coordinator getLeadingCoordinator() {
         Coordinator coordinator = replicas.findCoordinator();
         if (coordinator == null || !coordinator.isLeader()) {
             throw createNotLeaderError(LogIds.METADATA, "this node is not the coordinator");
+        }
+        String diskError = replicas.getLosses().getSharedDiskError();
+        if (!diskError.isEmpty()) {
+            throw ApiException.createUnavailable(diskError);
         }
         return coordinator;
     }

@@ -1,0 +1,228 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.coordinator.CommandResult;
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.GroupBackup;
+import dev.untaint.simulator.cluster.LogNode;
+import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which witnesses a log waits for, and which of two histories wins. The cluster starts with one log group. */
+class LossWitnessTest {
+    private final Scenario scenario = new Scenario(
+            new ClusterOptions(1, 2, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+    private final Cluster cluster = scenario.getCluster();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptanceKeepsAGroupWhoseAdditionWasLost(boolean isEmpty) {
+        scenario.runCommand(USER, B, set(100));
+        scenario.runCommand(FORGER, B, add(1));
+        GroupBackup old = isEmpty ? GroupBackup.createEmpty(cluster, 0) : GroupBackup.create(cluster, 0);
+        moveStreamToNewGroup();
+        scenario.runCommand(USER, B, add(400));
+        scenario.startRepair();
+        scenario.waitForDone();
+        scenario.getSimulation().getResponder().containPrincipal(FORGER, () -> {});
+        scenario.runFor(3_000);
+
+        old.restore();
+        scenario.runFor(5_000);
+        old.acceptLoss();
+        scenario.runFor(5_000);
+        restartShard(B, getStore(B).copy());
+
+        assertThat(cluster.getDurableState().getTopology().getShard(1).group()).isEqualTo(1);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(500));
+        assertThat(cluster.getDurableState().getDoneEpoch()).isEqualTo(1);
+        assertThat(scenario.waitForOutcome(scenario.startCommand(FORGER, B, add(1))))
+                .isEqualTo(Outcome.PRINCIPAL_CONTAINED);
+    }
+
+    @Test
+    void restartedMetadataGroupWaitsForAGroupWhoseAdditionWasLost() {
+        scenario.runCommand(USER, B, set(100));
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        InMemoryStore oldStoreOfA = getStore(A).copy();
+        InMemoryStore oldStoreOfB = getStore(B).copy();
+        moveStreamToNewGroup();
+        scenario.runCommand(USER, B, set(500));
+        var messages = scenario.holdMessages(
+                envelope -> NodeIds.isLogNode(envelope.sender()) && NodeIds.getGroup(envelope.sender()) == 1);
+
+        old.restore();
+        restartShard(A, oldStoreOfA);
+        restartShard(B, oldStoreOfB);
+
+        assertThat(cluster.getEvents().runUntil(() -> isServing(B), 8_000)).isFalse();
+        messages.discard();
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+    }
+
+    @Test
+    void groupThatNeverStartedDelaysARestartOnlyBriefly() {
+        scenario.runCommand(USER, B, set(100));
+        cluster.startGroup();
+        crashGroup(1);
+
+        GroupBackup.create(cluster, 0).restore();
+        scenario.runFor(3_000);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(100));
+    }
+
+    @Test
+    void restartedReplicaCoordinatesWhileAGroupIsDown() {
+        moveStreamToNewGroup();
+        scenario.runFor(15_000);
+        crashGroup(1);
+
+        for (LogNode node : cluster.getMetadataNodes()) {
+            node.getProcess().crash();
+            node.restart(SimulatedStore.Recovery.INTACT);
+            scenario.runFor(2_500);
+        }
+        cluster.getMetadataLog().electLeader();
+        scenario.runFor(3_000);
+
+        submit(new MetadataCommand.Barrier());
+    }
+
+    @Test
+    void processWithoutAStoreWaitsForTheOwnerOfAnOldLog() {
+        scenario.runCommand(USER, B, set(100));
+        scenario.runFor(15_000);
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        scenario.runCommand(USER, B, set(500));
+        scenario.getShard(A).getProcess().crash();
+
+        old.restore();
+        restartShard(B, new InMemoryStore());
+
+        assertThat(cluster.getEvents().runUntil(() -> isServing(B), 5_000)).isFalse();
+        scenario.waitUntilServing(B);
+    }
+
+    @Test
+    void storeOfAHistoryWithoutStepsDoesNotStopTheRestoredLog() {
+        scenario.runCommand(USER, B, set(500));
+        scenario.getShard(A).getProcess().crash();
+        GroupBackup complete = startEmptyHistory();
+        scenario.runFor(3_000);
+
+        complete.restore();
+        scenario.runFor(3_000);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(500));
+    }
+
+    @Test
+    void historyWithoutStepsSetsNoStoreAside() {
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(2_000);
+        InMemoryStore store = getStore(B).copy();
+        scenario.getShard(A).getProcess().crash();
+        startEmptyHistory();
+
+        restartShard(B, store);
+
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        assertThat(getStore(B).findSetAsideCopy()).isNull();
+    }
+
+    @Test
+    void runningStandbyStopsALaterHistoryThatAnotherProcessHasWritten() {
+        var replicated = new Scenario(new ClusterOptions(1, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+        Cluster nodes = replicated.getCluster();
+        replicated.runCommand(USER, B, set(500));
+        replicated.runFor(8_000);
+        ShardNode home = replicated.getShard(B);
+        ShardNode witness = nodes.getShardNodes(B.service()).stream().filter(node -> !node.equals(home)).findFirst().orElseThrow();
+        // Only the standby's polls for the shard of B get through later, so that no other stream witnesses the loss.
+        replicated.holdMessages(envelope -> envelope.sender() == witness.getNodeId() && envelope.route() == null);
+        var polls = replicated.holdMessages(envelope -> envelope.sender() == witness.getNodeId());
+        nodes.getShardNodes().stream().filter(node -> !node.equals(witness)).forEach(node -> node.getProcess().crash());
+        GroupBackup.createEmpty(nodes, 0).restore();
+        home.restart(SimulatedStore.Recovery.WIPED);
+        replicated.waitUntilServing(B);
+        replicated.runCommand(USER, B, set(1));
+
+        polls.discard();
+
+        replicated.waitUntil("the group stops", () -> hasGroupStopped(nodes));
+    }
+
+    /** Restarts the log and the shard of {@link Scenario#B} on empty disks, and returns the log's earlier ones. */
+    private GroupBackup startEmptyHistory() {
+        GroupBackup complete = GroupBackup.create(cluster, 0);
+        GroupBackup.createEmpty(cluster, 0).restore();
+        restartShard(B, new InMemoryStore());
+        scenario.waitUntilServing(B);
+        return complete;
+    }
+
+    private void moveStreamToNewGroup() {
+        cluster.startGroup();
+        for (LayoutChange change : List.of(new LayoutChange.AddGroup(1), new LayoutChange.MoveStream(1, 1))) {
+            submit(new MetadataCommand.ChangeLayout(change));
+            scenario.waitUntil(change + " is complete", () -> !cluster.getDurableState().hasTransfer());
+        }
+    }
+
+    private void crashGroup(int group) {
+        cluster.getLogNodes().stream()
+                .filter(node -> NodeIds.getGroup(node.getNodeId()) == group)
+                .forEach(node -> node.getProcess().crash());
+    }
+
+    private void submit(MetadataCommand command) {
+        List<CommandResult> results = new ArrayList<>();
+        Coordinator coordinator = Objects.requireNonNull(cluster.getMetadataLog().findLeader()).getStateMachine();
+        coordinator.submit(command, results::add);
+        scenario.waitUntil(command + " is applied", () -> !results.isEmpty());
+        assertThat(results).singleElement().isInstanceOf(CommandResult.Accepted.class);
+    }
+
+    private static boolean hasGroupStopped(Cluster cluster) {
+        var leader = cluster.getGroupLog(0).findLeader();
+        return leader != null && leader.getStateMachine().getLineage().isStopped();
+    }
+
+    private boolean isServing(ServiceKey key) {
+        return scenario.getShard(key).getNewestInstance().shard().isServing();
+    }
+
+    private InMemoryStore getStore(ServiceKey key) {
+        return scenario.getShard(key).getNewestInstance().store().getContents();
+    }
+
+    private void restartShard(ServiceKey key, InMemoryStore store) {
+        scenario.getShard(key).getProcess().crash();
+        scenario.getShard(key).getNewestInstance().store().replaceContents(store);
+        scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
+    }
+}
