@@ -9,6 +9,7 @@ import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -112,14 +113,11 @@ public final class PolicyControl {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));
     }
 
-    /** Returns a value that changes when a resubmission may have added to the worklist of the repair. */
+    /** Returns a value that changes when a resubmission or a new run may have added to the worklist of the repair. */
     public List<Object> getWorklistVersion(long repairId) {
-        Resubmission resubmission = state.getPolicies().findResubmission(repairId);
-        return resubmission == null
-                ? List.of()
-                : List.of(
-                        resubmission,
-                        streamReports().mapToLong(PolicyReport::worklistEffects).sum());
+        return List.of(
+                Optional.ofNullable(state.getPolicies().findResubmission(repairId)),
+                streamReports().mapToLong(PolicyReport::worklistDigest).sum());
     }
 
     public boolean isContained(String principal) {

@@ -171,6 +171,20 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(82)
     record RequestsEnded(int layoutVersion, List<EndedRequest> requests) implements CallMessage {}
 
+    /**
+     * Asks a shard of the same service for the attempted effects that the aborted runs of a command have on other keys
+     * than {@code key}, and that {@code run} has not paired. The receiver must have finished the repair {@code epoch}.
+     */
+    @Tag(95)
+    record FindUnpairedEffects(long lookupId, int layoutVersion, int epoch, KeyedRun run, String key)
+            implements Request {}
+
+    @Tag(96)
+    record UnpairedEffects(long lookupId, List<UnpairedType> types) implements CallMessage {}
+
+    /** {@code runId} is the last run that has such an effect of {@code type}. */
+    record UnpairedType(String type, long runId) {}
+
     /** The child request will not end soon. Its sender delivers others meanwhile, and this one again later. */
     @Tag(80)
     record ChildWaiting(long childId, WaitCause cause, String reason) implements CallMessage {}

@@ -2,6 +2,7 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.EncodedName;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.ContainmentScope;
@@ -217,13 +218,14 @@ public sealed interface ControlMessage extends Message {
      *
      * @param version that of the policy in the group's log
      * @param laggingShards those that may serve without it
+     * @param worklistDigest changes when a shard may have put an effect on a worklist
      * @param activeRepairIds the watches that have found a command
      */
     record PolicyReport(
             long version,
             List<String> laggingShards,
             HoldReport holds,
-            long worklistEffects,
+            @EncodedName("worklistEffects") long worklistDigest,
             ResubmissionProgress resubmission,
             List<String> resubmissionWaits,
             List<Long> activeRepairIds) {}

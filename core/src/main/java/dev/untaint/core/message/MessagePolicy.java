@@ -88,6 +88,7 @@ public final class MessagePolicy {
                     CallMessage.OwnersEnded _ -> true;
             // A response counts only as that of its sender.
             case CallMessage.CheckRequests _, CallMessage.RequestsEnded _ -> true;
+            case CallMessage.FindUnpairedEffects _, CallMessage.UnpairedEffects _ -> isSameService(senderId, nodeId);
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);

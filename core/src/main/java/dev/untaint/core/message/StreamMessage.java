@@ -2,6 +2,7 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.EncodedName;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
@@ -279,10 +280,13 @@ public sealed interface StreamMessage extends ShardMessage {
      * How far a shard follows the policy.
      *
      * @param held absent while the shard cannot count
-     * @param worklistEffects the withheld effects that need a sign-off, counted since the shard opened its stream
+     * @param worklistPosition no later durable record has put an effect on a worklist; negative if that is not known
      */
-    record PolicyStatus(long version, @Nullable HeldCounts held, long worklistEffects) {
-        public static final PolicyStatus EMPTY = new PolicyStatus(0, null, 0);
+    record PolicyStatus(
+            long version,
+            @Nullable HeldCounts held,
+            @EncodedName("worklistEffects") long worklistPosition) {
+        public static final PolicyStatus EMPTY = new PolicyStatus(0, null, -1);
     }
 
     /** A question that only a {@link Policy} causes. It is repeated until it is answered. */

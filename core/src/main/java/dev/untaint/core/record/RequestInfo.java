@@ -26,7 +26,7 @@ public record RequestInfo(
 
     /** Returns the child request {@code childId} that this one sends. */
     public RequestInfo createChild(long childId) {
-        return new RequestInfo(childId, id, principal, traceId, rerun);
+        return new RequestInfo(childId, id, principal, traceId, rerun == null ? null : rerun.createChild(childId));
     }
 
     /**

@@ -2,6 +2,9 @@ package dev.untaint.core.record;
 
 import dev.untaint.core.codec.SelfVersioned;
 import dev.untaint.core.codec.Since;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,11 +16,13 @@ import java.util.List;
  * @param requestId the resubmitted request
  * @param originalMillis the time of the original's first step
  * @param positions one for each field that the original wrote, and for each key on which it had a step
- * @param effects all that the original emitted
+ * @param effects all that the original and its earlier runs emitted
  * @param senderId the request whose step sends the resubmitted one; {@link Ids#NONE} in schema version 3
  * @param earlierIds the requests that the original itself replaced
  * @param descendantIds the original's descendants, and the requests that those replaced
- * @param emitSites a digest of the key, call and type of each emit of the original, and likewise of each send
+ * @param emitSites the {@code requestSite} of each descendant of the original
+ * @param requestSite identifies the request that has this copy within its tree, by the sends that lead to it
+ * @param childSites only in the record of a step: those of its sends that the original also had
  */
 @SelfVersioned
 public record Rerun(
@@ -30,15 +35,48 @@ public record Rerun(
         @Since(4) long senderId,
         @Since(4) List<Long> earlierIds,
         @Since(4) List<Long> descendantIds,
-        @Since(4) List<Long> emitSites) {
+        @Since(4) List<Long> emitSites,
+        @Since(5) long requestSite,
+        @Since(5) List<ChildSite> childSites) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
+
+    /** The site of a child that the original did not send. */
+    private static final long NEW_SITE = -1;
 
     /** The position of the original's first write to the field, or first step on the key, with index {@code term}. */
     public record PriorPosition(long term, long position) {}
 
-    /** {@code typeDigest} covers the service and the effect type. */
-    public record PriorEffect(long typeDigest, long payloadDigest, EffectStatus status) {}
+    /**
+     * An effect of an earlier run. No emit is paired with one whose {@code site} and {@code scope} are both 0.
+     *
+     * @param typeDigest covers the service and the effect type
+     * @param site a digest of the request's site, the call, the type and the number of the call's earlier emits of it
+     * @param scope a digest of the request's site and the key
+     */
+    public record PriorEffect(
+            long typeDigest,
+            long payloadDigest,
+            EffectStatus status,
+            @Since(5) long effectId,
+            @Since(5) long site,
+            @Since(5) long scope) {
+        /** Payloads are attacker-controlled, so the digest is cryptographic. */
+        public static long computeDigest(byte[] payload) {
+            try {
+                return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(payload))
+                        .getLong();
+            } catch (NoSuchAlgorithmException error) {
+                throw new IllegalStateException("the JDK lacks SHA-256", error);
+            }
+        }
+
+        public PriorEffect withSite(long newSite, long newScope) {
+            return new PriorEffect(typeDigest, payloadDigest, status, effectId, newSite, newScope);
+        }
+    }
+
+    public record ChildSite(long childId, long site) {}
 
     /** Returns 0 if the original has no position for {@code term}. */
     public long findPosition(long term) {
@@ -52,15 +90,28 @@ public record Rerun(
 
     /** Returns a copy with the ids that the shard has assigned. */
     public Rerun withIds(long newSenderId, long newRequestId) {
-        return createCopy(newSenderId, newRequestId, emitSites);
+        return createCopy(newSenderId, newRequestId, requestSite, childSites);
     }
 
-    /** Returns the copy for descendants that may have no original, so that all their effects count as new. */
-    public Rerun withoutEmitSites() {
-        return createCopy(senderId, requestId, List.of());
+    /** Returns the copy for the record of a step. */
+    public Rerun withChildSites(List<ChildSite> newChildSites) {
+        return createCopy(senderId, requestId, requestSite, newChildSites);
     }
 
-    private Rerun createCopy(long newSenderId, long newRequestId, List<Long> newEmitSites) {
+    /** Returns the copy for a request that the step with this copy sends. */
+    Rerun createChild(long childId) {
+        if (childId == requestId) {
+            return this;
+        }
+        long site = childSites.stream()
+                .filter(child -> child.childId == childId)
+                .mapToLong(ChildSite::site)
+                .findFirst()
+                .orElse(NEW_SITE);
+        return createCopy(senderId, requestId, site, List.of());
+    }
+
+    private Rerun createCopy(long newSenderId, long newRequestId, long newRequestSite, List<ChildSite> newChildSites) {
         return new Rerun(
                 epoch,
                 originalId,
@@ -71,7 +122,9 @@ public record Rerun(
                 newSenderId,
                 earlierIds,
                 descendantIds,
-                newEmitSites);
+                emitSites,
+                newRequestSite,
+                newChildSites);
     }
 
     /** See {@link RequestInfo#listReplacedIds}. */

@@ -25,13 +25,43 @@ public record StepDetails(
         @Nullable KeyedRun keyedRun,
         @Nullable ResumePoint resumePoint) {
     /** The details of a step of format version 1. */
-    public static final StepDetails NONE = new StepDetails(0, null, List.of(), true, null, null, List.of(), null, null);
+    public static final StepDetails NONE = create(null);
+
+    /** Returns the details of a step for which no handler ran. */
+    public static StepDetails create(@Nullable KeyedRun keyedRun) {
+        return new StepDetails(0, null, List.of(), true, null, null, List.of(), keyedRun, null);
+    }
 
     /**
-     * An emit that corresponds to an effect of an undone request.
+     * An emit that is withheld, or that corresponds to an effect of an undone request.
      *
      * @param outputIndex the number of the step's earlier sends and emits
-     * @param withheld the ops lack the emit, and the handler got {@code effectId}
+     * @param effectId what the handler got; without {@code pairing}, the partner's id
+     * @param withheld the ops lack the emit
+     * @param pairing absent in schema version 4
      */
-    public record PairedEmit(int outputIndex, long effectId, boolean withheld, boolean samePayload) {}
+    public record PairedEmit(
+            int outputIndex,
+            long effectId,
+            boolean withheld,
+            boolean samePayload,
+            @Nullable Pairing pairing) {
+        /**
+         * What later runs need to know of the emit.
+         *
+         * @param partnerId the effect of an earlier run that it corresponds to, or {@link Ids#NONE}
+         * @param hasOtherAttempts an aborted run has attempted an effect of the type that no emit had repeated yet
+         */
+        public record Pairing(
+                String type, long payloadDigest, long partnerId, long partnerPayloadDigest, boolean hasOtherAttempts) {}
+
+        public long getPartnerId() {
+            return pairing == null ? effectId : pairing.partnerId;
+        }
+
+        /** Returns whether the emit is on the worklist, under {@code effectId}. */
+        public boolean isListed() {
+            return withheld && effectId != getPartnerId();
+        }
+    }
 }

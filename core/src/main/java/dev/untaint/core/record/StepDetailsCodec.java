@@ -31,7 +31,8 @@ final class StepDetailsCodec {
     private static final int HAS_KEYED_RUN = 1 << 6;
     private static final int FAILED = 1 << 7;
     private static final int INCOMPLETE = 1 << 8;
-    private static final int HAS_PAIRED_EMITS = 1 << 9;
+    private static final int HAS_OLD_PAIRED_EMITS = 1 << 9;
+    private static final int HAS_PAIRED_EMITS = 1 << 10;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -43,14 +44,19 @@ final class StepDetailsCodec {
     private static final Codec<Outcome> OUTCOME_CODEC = Codecs.get(Outcome.class);
     private static final Codec<List<StepDetails.PairedEmit>> PAIRED_EMITS_CODEC =
             Codecs.createListCodec(Codecs.get(StepDetails.PairedEmit.class));
+    private static final Codec<List<OldPairedEmit>> OLD_PAIRED_EMITS_CODEC =
+            Codecs.createListCodec(Codecs.get(OldPairedEmit.class));
     private static final Codec<List<ResumePoint.ObservedField>> FIELDS_CODEC =
             Codecs.createListCodec(Codecs.get(ResumePoint.ObservedField.class));
+
+    /** A paired emit of schema version 4. */
+    record OldPairedEmit(int outputIndex, long effectId, boolean withheld, boolean samePayload) {}
 
     private StepDetailsCodec() {}
 
     /** Reads only the flags. Returns whether the details change the store, whatever the ops are. */
     static boolean changesStore(ByteReader reader) {
-        return (reader.readUnsigned() & (HAS_RESUME_POINT | HAS_PAIRED_EMITS)) != 0;
+        return (reader.readUnsigned() & (HAS_RESUME_POINT | HAS_OLD_PAIRED_EMITS | HAS_PAIRED_EMITS)) != 0;
     }
 
     static void write(ByteWriter writer, long requestId, StepDetails details) {
@@ -73,7 +79,14 @@ final class StepDetailsCodec {
         if (details.output() != null) {
             writer.writeBytes(details.output());
         }
-        if (!details.pairedEmits().isEmpty()) {
+        if (getPairedEmitsFlag(details) == HAS_OLD_PAIRED_EMITS) {
+            OLD_PAIRED_EMITS_CODEC.write(
+                    writer,
+                    details.pairedEmits().stream()
+                            .map(paired -> new OldPairedEmit(
+                                    paired.outputIndex(), paired.effectId(), paired.withheld(), paired.samePayload()))
+                            .toList());
+        } else if (!details.pairedEmits().isEmpty()) {
             PAIRED_EMITS_CODEC.write(writer, details.pairedEmits());
         }
         KeyedRun run = details.keyedRun();
@@ -108,9 +121,29 @@ final class StepDetailsCodec {
                 (flags & INCOMPLETE) != 0,
                 outcome,
                 (flags & HAS_OUTPUT) == 0 ? null : reader.readBytes(),
-                (flags & HAS_PAIRED_EMITS) == 0 ? List.of() : PAIRED_EMITS_CODEC.read(reader),
+                readPairedEmits(reader, flags),
                 (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId),
                 (flags & HAS_RESUME_POINT) == 0 ? null : readResumePoint(reader, outcome != null));
+    }
+
+    private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
+        if ((flags & HAS_OLD_PAIRED_EMITS) != 0) {
+            return OLD_PAIRED_EMITS_CODEC.read(reader).stream()
+                    .map(old -> new StepDetails.PairedEmit(
+                            old.outputIndex, old.effectId, old.withheld, old.samePayload, null))
+                    .toList();
+        }
+        return (flags & HAS_PAIRED_EMITS) == 0 ? List.of() : PAIRED_EMITS_CODEC.read(reader);
+    }
+
+    /** A step of schema version 4 keeps its encoding when it is copied. */
+    private static int getPairedEmitsFlag(StepDetails details) {
+        if (details.pairedEmits().isEmpty()) {
+            return 0;
+        }
+        return details.pairedEmits().stream().allMatch(paired -> paired.pairing() == null)
+                ? HAS_OLD_PAIRED_EMITS
+                : HAS_PAIRED_EMITS;
     }
 
     private static int createFlags(StepDetails details) {
@@ -121,7 +154,7 @@ final class StepDetailsCodec {
                 | (details.callOutcome() == null || details.callOutcome() == Outcome.OK ? 0 : FAILED)
                 | (details.output() == null ? 0 : HAS_OUTPUT)
                 | (details.incomplete() ? INCOMPLETE : 0)
-                | (details.pairedEmits().isEmpty() ? 0 : HAS_PAIRED_EMITS)
+                | getPairedEmitsFlag(details)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT);
     }

@@ -1,62 +1,140 @@
 package dev.untaint.core.resubmission;
 
-import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.EffectStatus;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.Rerun.PriorEffect;
 import dev.untaint.core.record.WithheldKind;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a resubmitted request may emit an effect. Thread-safe. */
+/**
+ * Decides which emits of one step are executed, if earlier runs of its request have emitted effects. An earlier effect
+ * is <b>consumed</b> by at most one emit of a run: one with its payload, or one that is executed in its place. Any other
+ * emit that might repeat an effect goes on the worklist. Not thread-safe.
+ */
 public final class EffectRule {
-    private EffectRule() {}
-
-    static Rerun.PriorEffect describeEffect(String service, String type, byte[] payload, EffectStatus status) {
-        return new Rerun.PriorEffect(Terms.ofKey(service, type), computeDigest(payload), status);
-    }
+    /** The type digest of an earlier effect whose type is not recorded. */
+    static final long ANY_TYPE = 0;
 
     /**
-     * Returns null if the effect is to be executed: the original had an emit with this {@link EmitSites site}, and
-     * either no effect of its type may have reached the outside world, or this very effect was never attempted.
+     * The decision about one emit.
+     *
+     * @param kind null if the emit is executed
+     * @param partner the earlier effect that the emit corresponds to
      */
-    public static @Nullable WithheldKind classify(Rerun rerun, String service, long site, String type, byte[] payload) {
-        Rerun.PriorEffect next = describeEffect(service, type, payload, EffectStatus.CANCELLED);
-        boolean typeAttempted = false;
-        Set<EffectStatus> equalStatuses = new TreeSet<>();
-        for (Rerun.PriorEffect prior : rerun.effects()) {
-            if (prior.typeDigest() == next.typeDigest()) {
-                typeAttempted |= prior.status() != EffectStatus.CANCELLED;
-                if (prior.payloadDigest() == next.payloadDigest()) {
-                    equalStatuses.add(prior.status());
+    public record Verdict(
+            @Nullable WithheldKind kind, @Nullable PriorEffect partner) {}
+
+    private record Content(long typeDigest, long payloadDigest) {}
+
+    /** Unconsumed; those that may have reached the outside world come first. */
+    private final Map<Content, SequencedSet<PriorEffect>> effectsByContent = new HashMap<>();
+
+    private final Map<Long, SequencedSet<PriorEffect>> unpairedByType = new HashMap<>();
+    /** Unconsumed, and not cancelled. */
+    private final Map<Long, SequencedSet<PriorEffect>> attemptedByType = new HashMap<>();
+
+    /** {@code consumedById} has the effects that the run's earlier steps have paired, and whether they consumed them. */
+    public EffectRule(List<PriorEffect> effects, Map<Long, Boolean> consumedById) {
+        for (PriorEffect effect : effects) {
+            if (!consumedById.containsKey(effect.effectId())) {
+                getSet(unpairedByType, effect.typeDigest()).add(effect);
+            }
+            if (!consumedById.getOrDefault(effect.effectId(), false)) {
+                if (effect.status().isReversed()) {
+                    getEqualEffects(effect).addLast(effect);
+                } else {
+                    getEqualEffects(effect).addFirst(effect);
+                }
+                if (effect.status() != EffectStatus.CANCELLED) {
+                    getSet(attemptedByType, effect.typeDigest()).add(effect);
                 }
             }
         }
-        boolean cancelled = equalStatuses.remove(EffectStatus.CANCELLED);
-        if (!typeAttempted || (cancelled && equalStatuses.isEmpty())) {
-            // Schema version 3 has neither a sender id nor sites.
-            boolean emitted =
-                    rerun.senderId() == Ids.NONE ? cancelled : rerun.emitSites().contains(site);
-            return emitted ? null : WithheldKind.NEW_EFFECT;
-        }
-        if (equalStatuses.contains(EffectStatus.COMPENSATED)) {
-            return WithheldKind.COMPENSATED_EFFECT;
-        }
-        // Of two equal effects, one cancelled and one attempted, no single call can tell which it repeats.
-        return cancelled || equalStatuses.isEmpty() ? WithheldKind.CHANGED_EFFECT : WithheldKind.UNCHANGED_EFFECT;
     }
 
-    /** Payloads are attacker-controlled, so the digest is cryptographic. */
-    private static long computeDigest(byte[] payload) {
-        try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(payload))
-                    .getLong();
-        } catch (NoSuchAlgorithmException error) {
-            throw new IllegalStateException("the JDK lacks SHA-256", error);
+    /**
+     * Decides about an emit of a resubmitted request, which executes only what a repair has cancelled. {@code emit} has
+     * the scope 0 if the pairings of the request's earlier steps may have expired.
+     */
+    public Verdict classifyResubmittedEmit(PriorEffect emit) {
+        PriorEffect equal = findFirst(
+                getEqualEffects(emit),
+                effect -> effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope()));
+        if (equal != null) {
+            return pairByPayload(equal);
         }
+        PriorEffect partner =
+                findFirst(getSet(unpairedByType, emit.typeDigest()), effect -> effect.site() == emit.site());
+        if (hasAttemptedEffects(emit.typeDigest()) || hasAttemptedEffects(ANY_TYPE)) {
+            return listEmit(WithheldKind.CHANGED_EFFECT, partner);
+        }
+        return partner == null ? listEmit(WithheldKind.NEW_EFFECT, null) : consumeEffect(null, partner);
+    }
+
+    /**
+     * Decides about an emit of a command that runs anew, which also executes what the aborted runs did not reach. The
+     * rule has only the effects of the emit's key.
+     *
+     * @param attemptedElsewhere another key has an attempted effect of the type that this run has not paired
+     */
+    public Verdict classifyNewRunEmit(PriorEffect emit, boolean attemptedElsewhere) {
+        PriorEffect equal = findFirst(getEqualEffects(emit), _ -> true);
+        if (equal != null) {
+            return pairByPayload(equal);
+        }
+        PriorEffect partner = findFirst(getSet(unpairedByType, emit.typeDigest()), _ -> true);
+        if (partner == null) {
+            return new Verdict(attemptedElsewhere ? WithheldKind.CHANGED_EFFECT : null, null);
+        }
+        return partner.status() == EffectStatus.CANCELLED
+                ? consumeEffect(null, partner)
+                : listEmit(WithheldKind.CHANGED_EFFECT, partner);
+    }
+
+    /** Returns whether an effect of the type is neither cancelled nor consumed. */
+    public boolean hasAttemptedEffects(long typeDigest) {
+        return !getSet(attemptedByType, typeDigest).isEmpty();
+    }
+
+    private Verdict pairByPayload(PriorEffect partner) {
+        return consumeEffect(
+                switch (partner.status()) {
+                    case CANCELLED -> null;
+                    case COMPENSATED -> WithheldKind.COMPENSATED_EFFECT;
+                    case IRREVERSIBLE, UNKNOWN, COMPENSATION_FAILED -> WithheldKind.UNCHANGED_EFFECT;
+                },
+                partner);
+    }
+
+    private Verdict consumeEffect(@Nullable WithheldKind kind, PriorEffect partner) {
+        getEqualEffects(partner).remove(partner);
+        getSet(attemptedByType, partner.typeDigest()).remove(partner);
+        getSet(unpairedByType, partner.typeDigest()).remove(partner);
+        return new Verdict(kind, partner);
+    }
+
+    private Verdict listEmit(WithheldKind kind, @Nullable PriorEffect partner) {
+        if (partner != null) {
+            getSet(unpairedByType, partner.typeDigest()).remove(partner);
+        }
+        return new Verdict(kind, partner);
+    }
+
+    private SequencedSet<PriorEffect> getEqualEffects(PriorEffect effect) {
+        return getSet(effectsByContent, new Content(effect.typeDigest(), effect.payloadDigest()));
+    }
+
+    private static <K> SequencedSet<PriorEffect> getSet(Map<K, SequencedSet<PriorEffect>> sets, K key) {
+        return sets.computeIfAbsent(key, _ -> new LinkedHashSet<>());
+    }
+
+    private static @Nullable PriorEffect findFirst(Set<PriorEffect> effects, Predicate<PriorEffect> condition) {
+        return effects.stream().filter(condition).findFirst().orElse(null);
     }
 }

@@ -22,8 +22,7 @@ public record Footprint(
         long[] childIds,
         List<Rerun.PriorPosition> writePositions,
         List<Rerun.PriorPosition> keyPositions,
-        List<Rerun.PriorEffect> effects,
-        List<Long> emitSites,
+        EffectFootprint outputs,
         boolean hasConflict,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */

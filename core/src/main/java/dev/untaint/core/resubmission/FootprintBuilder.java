@@ -8,8 +8,6 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +22,7 @@ final class FootprintBuilder {
     private final LongArrayList childIds = new LongArrayList();
     private final Map<Long, Long> positionsByField = new LinkedHashMap<>();
     private final Map<Long, Long> positionsByKey = new LinkedHashMap<>();
-    private final List<Rerun.PriorEffect> effects;
-    private final Map<String, EmitSites> sitesByCall = new HashMap<>();
-    private final List<Long> emitSites = new ArrayList<>();
+    private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
     private boolean hasConflict;
@@ -39,7 +35,7 @@ final class FootprintBuilder {
         this.history = history;
         this.traitsByShard = traitsByShard;
         this.requestId = requestId;
-        this.effects = List.copyOf(effects);
+        this.effects = new EffectFootprintBuilder(effects);
     }
 
     /** Returns whether there is room for more. */
@@ -71,16 +67,9 @@ final class FootprintBuilder {
                 addWrite(service, step, position, write, traits);
             } else if (op instanceof Op.Send send) {
                 childIds.add(send.childId());
-                emitSites.add(getSites(service, step).createNextSendSite(send.service(), send.key(), send.handler()));
-            } else if (op instanceof Op.Emit emit) {
-                emitSites.add(getSites(service, step).createNextSite(emit.type()));
             }
         }
-    }
-
-    private EmitSites getSites(String service, StreamRecord.Step step) {
-        return sitesByCall.computeIfAbsent(
-                step.callPath(), path -> new EmitSites(service, step.key(), step.handler(), path));
+        effects.addStep(service, step);
     }
 
     private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, ServiceTraits traits) {
@@ -95,18 +84,17 @@ final class FootprintBuilder {
     }
 
     private boolean isTooLarge() {
-        return childIds.size() + positionsByField.size() + Math.max(effects.size(), emitSites.size() - childIds.size())
-                > Footprint.MAX_ENTRIES;
+        return childIds.size() + positionsByField.size() + effects.getEffectCount() > Footprint.MAX_ENTRIES;
     }
 
     boolean isEmpty() {
-        return sender == null && positionsByKey.isEmpty() && effects.isEmpty();
+        return sender == null && positionsByKey.isEmpty() && effects.getEffectCount() == 0;
     }
 
     Footprint build() {
         if (isTooLarge()) {
             return new Footprint(
-                    requestId, null, null, new long[0], List.of(), List.of(), List.of(), List.of(), false, true);
+                    requestId, null, null, new long[0], List.of(), List.of(), EffectFootprint.EMPTY, false, true);
         }
         return new Footprint(
                 requestId,
@@ -115,8 +103,7 @@ final class FootprintBuilder {
                 childIds.toLongArray(),
                 Footprint.listPositions(positionsByField, Footprint.MAX_ENTRIES),
                 Footprint.listPositions(positionsByKey, Footprint.MAX_KEYS),
-                effects,
-                emitSites,
+                effects.build(),
                 hasConflict,
                 false);
     }

@@ -1,5 +1,6 @@
 package dev.untaint.core.resubmission;
 
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult;
@@ -26,8 +27,13 @@ final class RepairRecords {
                 record,
                 resolved -> effectsByRequest
                         .computeIfAbsent(resolved.requestId(), _ -> new ArrayList<>(1))
-                        .add(EffectRule.describeEffect(
-                                service, resolved.type(), resolved.payload(), resolved.status())));
+                        .add(new Rerun.PriorEffect(
+                                Terms.ofKey(service, resolved.type()),
+                                Rerun.PriorEffect.computeDigest(resolved.payload()),
+                                resolved.status(),
+                                resolved.effectId(),
+                                0,
+                                0)));
         if (record instanceof StreamRecord.Withheld withheld && withheld.kind() == WithheldKind.CONFLICTING_WRITE) {
             conflictedIds.add(withheld.requestId());
         }

@@ -132,10 +132,16 @@ public final class SurvivorHistory {
                 byte[] input = decision instanceof Decision.Run ? Objects.requireNonNull(step.input()) : new byte[0];
                 RequestInfo request = step.request();
                 candidates.add(new Candidate(
-                        decision, request.principal(), request.traceId(), step.key(), step.handler(), input));
+                        decision,
+                        request.principal(),
+                        request.traceId(),
+                        step.key(),
+                        step.handler(),
+                        input,
+                        step.details().keyedRun()));
                 pageBytes += (long) input.length + step.key().length();
             } else if (decision instanceof Decision.Skip) {
-                candidates.add(new Candidate(decision, "", TraceId.NONE, "", "", new byte[0]));
+                candidates.add(new Candidate(decision, "", TraceId.NONE, "", "", new byte[0], null));
             }
             if (pageBytes >= PAGE_BYTES) {
                 break;

@@ -22,8 +22,7 @@ public final class TreeFootprint {
     private final Map<Long, Long> writePositions = new LinkedHashMap<>();
     private final Map<Long, Long> keyPositions = new LinkedHashMap<>();
     private final Map<Long, Long> inheritedPositions = new LinkedHashMap<>();
-    private final Set<Rerun.PriorEffect> effects = new LinkedHashSet<>();
-    private final Set<Long> emitSites = new LinkedHashSet<>();
+    private final TreeEffects effects = new TreeEffects();
     private final Set<Long> descendantIds = new LinkedHashSet<>();
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start rootStart;
@@ -52,28 +51,27 @@ public final class TreeFootprint {
         }
         if (start != null) {
             maxDelayMillis = Math.max(maxDelayMillis, footprint.requestId() == rootId ? 0 : start.delayMillis());
-            inheritRerun(start.request().rerun());
+            inheritRerun(start.request());
         }
         addPositions(writePositions, footprint.writePositions());
         if (keyPositions.size() < Footprint.MAX_KEYS) {
             addPositions(keyPositions, footprint.keyPositions());
         }
-        effects.addAll(footprint.effects());
-        emitSites.addAll(footprint.emitSites());
+        effects.addFootprint(footprint.requestId(), footprint.outputs());
         Arrays.stream(footprint.childIds()).forEach(descendantIds::add);
         hasConflict |= footprint.hasConflict();
         tooLarge = footprint.tooLarge()
-                || writePositions.size() + Math.max(effects.size(), emitSites.size()) + descendantIds.size()
-                        > Footprint.MAX_ENTRIES;
+                || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
         return footprint.childIds();
     }
 
-    /** A request that was itself resubmitted has no records of the effects that it did not repeat. */
-    private void inheritRerun(@Nullable Rerun rerun) {
+    private void inheritRerun(RequestInfo request) {
+        Rerun rerun = request.rerun();
         if (rerun != null) {
             addPositions(inheritedPositions, rerun.positions());
-            effects.addAll(rerun.effects());
-            emitSites.addAll(rerun.emitSites());
+            if (request.id() == rootId) {
+                effects.inheritRerun(rerun);
+            }
             descendantIds.addAll(rerun.descendantIds());
         }
     }
@@ -119,10 +117,12 @@ public final class TreeFootprint {
                 Ids.NONE,
                 earlier == null ? start.timeMillis() : earlier.originalMillis(),
                 Footprint.listPositions(positions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
-                List.copyOf(effects),
+                effects.listEffects(),
                 Ids.NONE,
                 start.request().listReplacedIds(),
                 List.copyOf(descendantIds),
-                List.copyOf(emitSites));
+                effects.listDescendantSites(),
+                effects.findRequestSite(rootId),
+                List.of());
     }
 }

@@ -203,6 +203,8 @@ final class Session extends SessionScope {
             case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
             case CallMessage.CheckRequests check -> calls.endReporter.onCheck(senderNodeId, check);
             case CallMessage.RequestsEnded ended -> effects.holds.onRequestsEnded(senderNodeId, ended);
+            case CallMessage.FindUnpairedEffects question -> calls.effectLookups.onQuestion(senderNodeId, question);
+            case CallMessage.UnpairedEffects answer -> calls.effectLookups.onAnswer(senderNodeId, answer);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
             case CallMessage.Deliver delivery -> calls.inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);

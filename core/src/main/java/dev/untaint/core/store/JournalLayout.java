@@ -6,8 +6,10 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.CallOwner;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *                                                                          KeyedEffect that the run emitted or paired
  * | UNREVERSED_EFFECT | effect id |                                        key; until it is cancelled or compensated
  * </pre>
+ *
+ * <p>A resubmitted request, and each of its descendants, also has its pairings as a first run of its own.
  */
 public final class JournalLayout {
     private static final List<Table> TABLES = List.of(
@@ -110,6 +114,9 @@ public final class JournalLayout {
         if (run != null) {
             addEffects(step, run, sink);
         }
+        if (step.request().rerun() != null) {
+            addPairings(step, KeyedRun.create(step.request().id()), sink);
+        }
     }
 
     private static void addResumePoint(StreamRecord.Step step, ResumePoint point, Consumer<Mutation> sink) {
@@ -139,21 +146,45 @@ public final class JournalLayout {
     }
 
     private static void addEffects(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
-        byte[] prefix = createEffectPrefix(run, step.key());
         for (Op op : step.ops()) {
             if (op instanceof Op.Emit emit) {
-                sink.accept(new Mutation(
-                        appendIds(prefix, emit.effectId(), run.requestId()),
-                        KeyedEffect.CODEC.encode(KeyedEffect.create(step.key(), emit))));
-                sink.accept(
-                        new Mutation(Table.UNREVERSED_EFFECT.createKey(emit.effectId()), KEY_CODEC.encode(step.key())));
+                long digest = Rerun.PriorEffect.computeDigest(emit.payload());
+                addEffect(run, emit.effectId(), new KeyedEffect(step.key(), emit.type(), digest), sink);
             }
         }
+        // A person may execute what is on the worklist, so a later run treats it as attempted.
         for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
-            sink.accept(new Mutation(
-                    appendIds(prefix, paired.effectId(), run.requestId()),
-                    KeyedEffect.CODEC.encode(KeyedEffect.createPairing(step.key(), paired.samePayload()))));
+            StepDetails.PairedEmit.Pairing pairing = paired.pairing();
+            if (pairing != null && paired.isListed()) {
+                var effect = new KeyedEffect(step.key(), pairing.type(), pairing.payloadDigest());
+                addEffect(run, paired.effectId(), effect, sink);
+            }
         }
+        // The partners of a resubmitted child belong to its own run, whose entries must stay.
+        long runId = step.request().rerun() == null
+                ? run.requestId()
+                : step.request().id();
+        addPairings(step, new KeyedRun(run.firstRequestId(), runId), sink);
+    }
+
+    private static void addEffect(KeyedRun run, long effectId, KeyedEffect effect, Consumer<Mutation> sink) {
+        sink.accept(createEffectEntry(run, effectId, effect));
+        sink.accept(new Mutation(Table.UNREVERSED_EFFECT.createKey(effectId), KEY_CODEC.encode(effect.key())));
+    }
+
+    private static void addPairings(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
+        for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
+            if (paired.getPartnerId() != Ids.NONE) {
+                KeyedEffect pairing = KeyedEffect.createPairing(step.key(), paired.samePayload() || !paired.withheld());
+                sink.accept(createEffectEntry(run, paired.getPartnerId(), pairing));
+            }
+        }
+    }
+
+    private static Mutation createEffectEntry(KeyedRun run, long effectId, KeyedEffect effect) {
+        return new Mutation(
+                appendIds(createEffectPrefix(run, effect.key()), effectId, run.requestId()),
+                KeyedEffect.CODEC.encode(effect));
     }
 
     private static byte[] createStateKey(CallOwner owner, long requestId, String callPath) {

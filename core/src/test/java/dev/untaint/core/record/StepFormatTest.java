@@ -40,9 +40,20 @@ class StepFormatTest {
                         false,
                         null,
                         null,
-                        List.of(new StepDetails.PairedEmit(0, 9, true, false)),
+                        List.of(new StepDetails.PairedEmit(0, 9, true, false, null)),
                         new KeyedRun(ID - 3, ID - 1),
                         new ResumePoint(new CallOwner.Caller(3, 4, -5), 1, 2, true, 6, fields)),
+                new StepDetails(
+                        0,
+                        null,
+                        List.of(),
+                        false,
+                        null,
+                        null,
+                        List.of(new StepDetails.PairedEmit(
+                                1, 9, true, false, new StepDetails.PairedEmit.Pairing("email", -7, 8, 6, true))),
+                        new KeyedRun(ID - 3, ID - 1),
+                        null),
                 new StepDetails(0, new byte[20_000], List.of(), false, Outcome.OK, null, List.of(), null, null),
                 new StepDetails(
                         9,

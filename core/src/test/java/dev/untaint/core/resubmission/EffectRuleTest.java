@@ -4,68 +4,103 @@ import static dev.untaint.core.record.EffectStatus.CANCELLED;
 import static dev.untaint.core.record.EffectStatus.COMPENSATED;
 import static dev.untaint.core.record.EffectStatus.IRREVERSIBLE;
 import static dev.untaint.core.record.EffectStatus.UNKNOWN;
+import static dev.untaint.core.record.WithheldKind.CHANGED_EFFECT;
+import static dev.untaint.core.record.WithheldKind.COMPENSATED_EFFECT;
+import static dev.untaint.core.record.WithheldKind.NEW_EFFECT;
+import static dev.untaint.core.record.WithheldKind.UNCHANGED_EFFECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.EffectStatus;
-import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Rerun.PriorEffect;
 import dev.untaint.core.record.WithheldKind;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
+/** The emits of a resubmitted request. The id of an earlier payout is its site. */
 class EffectRuleTest {
+    private static final long PAYOUT = 1;
+    private static final long EMAIL = 2;
+    private static final long SCOPE = 3;
+
     @Test
     void executesWhatNeverReachedTheOutsideWorld() {
-        assertThat(classifyPayout(5, describePayout(9, CANCELLED))).isNull();
-        assertThat(classifyPayout(5, describePayout(9, IRREVERSIBLE), describePayout(5, CANCELLED)))
+        assertThat(classifyPayout(createRule(createPayout(1, 9, CANCELLED)), 1, 5))
                 .isNull();
-        Rerun.PriorEffect email = EffectRule.describeEffect("bank", "email", new byte[] {5}, IRREVERSIBLE);
-        assertThat(classifyPayout(5, email, describePayout(9, CANCELLED))).isNull();
+        assertThat(classifyPayout(createRule(createPayout(1, 9, IRREVERSIBLE), createPayout(2, 5, CANCELLED)), 1, 5))
+                .isNull();
+        var email = new PriorEffect(EMAIL, 5, IRREVERSIBLE, 2, 2, SCOPE);
+        assertThat(classifyPayout(createRule(email, createPayout(1, 9, CANCELLED)), 1, 5))
+                .isNull();
     }
 
     @Test
     void holdsAnEffectThatTheOriginalDidNotEmit() {
-        assertThat(classifyPayout(5)).isEqualTo(WithheldKind.NEW_EFFECT);
+        assertThat(classifyPayout(createRule(), 1, 5)).isEqualTo(NEW_EFFECT);
+        assertThat(classifyPayout(createRule(createPayout(1, 9, CANCELLED)), 2, 5))
+                .isEqualTo(NEW_EFFECT);
 
-        EmitSites sites = createSites();
-        sites.createNextSite("payout");
-        Rerun rerun = createRerun(describePayout(5, CANCELLED));
-        assertThat(EffectRule.classify(rerun, "bank", sites.createNextSite("payout"), "payout", new byte[] {5}))
+        EffectRule rule = createRule(createPayout(1, 5, CANCELLED));
+        assertThat(classifyPayout(rule, 1, 5)).isNull();
+        assertThat(classifyPayout(rule, 2, 5))
                 .as("the second of two equal payouts, where the original had one")
-                .isEqualTo(WithheldKind.NEW_EFFECT);
+                .isEqualTo(NEW_EFFECT);
     }
 
     @Test
-    void suppressesAnEqualEffectThatMayHaveBeenExecuted() {
-        assertThat(classifyPayout(5, describePayout(5, IRREVERSIBLE))).isEqualTo(WithheldKind.UNCHANGED_EFFECT);
-        assertThat(classifyPayout(5, describePayout(5, UNKNOWN))).isEqualTo(WithheldKind.UNCHANGED_EFFECT);
+    void suppressesOneEqualEmitForEachEffectThatMayHaveBeenExecuted() {
+        EffectRule rule = createRule(createPayout(1, 5, IRREVERSIBLE), createPayout(2, 5, UNKNOWN));
+        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 2, 5)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 3, 5)).isEqualTo(NEW_EFFECT);
     }
 
     @Test
-    void leavesAChangedAnAmbiguousAndACompensatedEffectToAPerson() {
-        assertThat(classifyPayout(5, describePayout(9, UNKNOWN))).isEqualTo(WithheldKind.CHANGED_EFFECT);
-        assertThat(classifyPayout(5, describePayout(5, IRREVERSIBLE), describePayout(5, CANCELLED)))
-                .isEqualTo(WithheldKind.CHANGED_EFFECT);
-        assertThat(classifyPayout(5, describePayout(5, COMPENSATED))).isEqualTo(WithheldKind.COMPENSATED_EFFECT);
+    void executesACancelledEffectOnlyAfterItsAttemptedEqual() {
+        EffectRule rule = createRule(createPayout(1, 5, CANCELLED), createPayout(2, 5, IRREVERSIBLE));
+        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 2, 5)).isNull();
     }
 
-    private static Rerun.PriorEffect describePayout(int cents, EffectStatus status) {
-        return EffectRule.describeEffect("bank", "payout", new byte[] {(byte) cents}, status);
+    @Test
+    void leavesAChangedAndACompensatedEffectToAPerson() {
+        assertThat(classifyPayout(createRule(createPayout(1, 9, UNKNOWN)), 1, 5))
+                .isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyPayout(createRule(createPayout(1, 5, COMPENSATED)), 1, 5))
+                .isEqualTo(COMPENSATED_EFFECT);
     }
 
-    private static @Nullable WithheldKind classifyPayout(int cents, Rerun.PriorEffect... priors) {
-        long site = createSites().createNextSite("payout");
-        return EffectRule.classify(createRerun(priors), "bank", site, "payout", new byte[] {(byte) cents});
+    @Test
+    void leavesAnEmitToAPersonIfAnEffectOfSchemaVersion4MayBeItsPartner() {
+        var untyped = new PriorEffect(EffectRule.ANY_TYPE, 0, UNKNOWN, Ids.NONE, 0, 0);
+        assertThat(classifyPayout(createRule(untyped, createPayout(1, 9, CANCELLED)), 1, 5))
+                .isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyPayout(createRule(new PriorEffect(PAYOUT, 5, CANCELLED, Ids.NONE, 0, 0)), 1, 5))
+                .isEqualTo(NEW_EFFECT);
     }
 
-    /** Unless {@code priors} is empty, the original's call emitted one payout. */
-    private static Rerun createRerun(Rerun.PriorEffect... priors) {
-        List<Long> sites =
-                priors.length == 0 ? List.of() : List.of(createSites().createNextSite("payout"));
-        return new Rerun(1, 1, 3, 0, List.of(), List.of(priors), 2, List.of(), List.of(), sites);
+    @Test
+    void pairsOnlyBySiteIfEarlierPairingsMayHaveExpired() {
+        EffectRule rule = createRule(createPayout(1, 5, IRREVERSIBLE));
+        assertThat(rule.classifyResubmittedEmit(createPayout(2, 5, UNKNOWN).withSite(2, 0))
+                        .kind())
+                .isEqualTo(CHANGED_EFFECT);
+        assertThat(rule.classifyResubmittedEmit(createPayout(1, 5, UNKNOWN).withSite(1, 0))
+                        .kind())
+                .isEqualTo(UNCHANGED_EFFECT);
     }
 
-    private static EmitSites createSites() {
-        return new EmitSites("bank", "account", "pay", "");
+    private static PriorEffect createPayout(long site, int cents, EffectStatus status) {
+        return new PriorEffect(PAYOUT, cents, status, site, site, SCOPE);
+    }
+
+    private static EffectRule createRule(PriorEffect... effects) {
+        return new EffectRule(List.of(effects), Map.of());
+    }
+
+    private static @Nullable WithheldKind classifyPayout(EffectRule rule, long site, int cents) {
+        return rule.classifyResubmittedEmit(createPayout(site, cents, UNKNOWN)).kind();
     }
 }

@@ -9,6 +9,7 @@ import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
  * that a repair undid before its end. A later run withholds an emit for each effect that was attempted.
  */
 final class IdempotencyInvariant implements Invariant {
-    private record EmitTarget(ServiceKey key, String type) {}
+    private record EmitTarget(ServiceKey key, String type, String payload) {}
 
     @Override
     public String getPromise() {
@@ -102,9 +103,8 @@ final class IdempotencyInvariant implements Invariant {
                                 .count(),
                         Long::sum);
                 for (Op op : step.ops()) {
-                    // All simulated effects of one type have the same payload.
                     if (op instanceof Op.Emit emit && attemptedIds.contains(emit.effectId())) {
-                        var target = new EmitTarget(serviceKey, emit.type());
+                        var target = new EmitTarget(serviceKey, emit.type(), Arrays.toString(emit.payload()));
                         attemptedCounts.merge(target, 1, Integer::sum);
                         if (withheldCount < earlierCounts.getOrDefault(target, 0)) {
                             report.accept(key + " repeats an attempted effect in " + durable);

@@ -15,6 +15,7 @@ public interface Invariant {
             new ExactlyOnceInvariant(),
             new AtomicVisibilityInvariant(),
             new EffectInvariant(),
+            new SurvivingEmitInvariant(),
             new ContainmentInvariant(),
             new ResubmissionInvariant());
 

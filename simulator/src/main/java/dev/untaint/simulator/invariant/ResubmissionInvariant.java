@@ -91,21 +91,30 @@ final class ResubmissionInvariant implements Invariant {
                 .forEach(id -> report.accept("undone request " + id + " was neither skipped nor run"));
     }
 
-    /** All simulated effects of one type have the same payload. */
+    /** The effects that a rerun executes, and those attempted before it, are at most as many as the first run had. */
     private static void checkEffects(RunRecord run, RequestLineage lineage, Rerun rerun, Consumer<String> report) {
         Set<Long> deliveredIds =
                 run.deliveries().stream().map(EffectSink.Delivery::effectId).collect(Collectors.toSet());
-        List<Map<EmitTarget, List<Long>>> originals = lineage.listOriginals(rerun.originalId()).stream()
-                .map(id -> collectEffectIds(lineage, lineage.listTree(id)))
+        List<Long> earlierIds = lineage.listOriginals(rerun.originalId()).stream()
+                .flatMap(id -> lineage.listTree(id).stream())
+                .distinct()
                 .toList();
+        Map<EmitTarget, List<Long>> earlierEffects = collectEffectIds(lineage, earlierIds);
+        Map<EmitTarget, List<Long>> firstEffects = collectEffectIds(
+                lineage,
+                earlierIds.stream()
+                        .filter(id -> lineage.getRequest(id).rerun() == null)
+                        .toList());
         List<Long> ownIds = lineage.listTree(rerun.requestId()).stream()
-                .filter(id -> rerun.equals(lineage.getRequest(id).rerun()))
+                .filter(id ->
+                        Objects.requireNonNull(lineage.getRequest(id).rerun()).requestId() == rerun.requestId())
                 .toList();
         collectEffectIds(lineage, ownIds).forEach((target, effectIds) -> {
-            List<Long> priorIds = originals.stream()
-                    .flatMap(original -> original.getOrDefault(target, List.of()).stream())
-                    .toList();
-            if (effectIds.size() > priorIds.size() || priorIds.stream().anyMatch(deliveredIds::contains)) {
+            long attemptedCount = earlierEffects.getOrDefault(target, List.of()).stream()
+                    .filter(deliveredIds::contains)
+                    .count();
+            if (effectIds.size() + attemptedCount
+                    > firstEffects.getOrDefault(target, List.of()).size()) {
                 report.accept("request " + rerun.requestId() + " adds or repeats an effect: " + target);
             }
         });

@@ -24,7 +24,11 @@ public sealed interface Instruction {
 
     record Send(Program child, long delayMillis) implements Instruction {}
 
-    record Emit(EffectType type, long delayMillis) implements Instruction {}
+    record Emit(EffectType type, long delayMillis, String payload) implements Instruction {
+        public Emit(EffectType type, long delayMillis) {
+            this(type, delayMillis, "");
+        }
+    }
 
     /** Runs {@code callees} in parallel. Unless it {@code ignoresFailures}, a failure fails the caller too. */
     record Call(List<Program> callees, boolean ignoresFailures) implements Instruction {}

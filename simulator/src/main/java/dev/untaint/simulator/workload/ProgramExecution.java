@@ -10,6 +10,7 @@ import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.simulator.environment.SimulatedProcess;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -130,11 +131,11 @@ final class ProgramExecution implements Execution {
         if (instruction instanceof Instruction.Send(Program child, long delayMillis)) {
             byte[] input = registry.encode(child, List.of());
             step.send(child.target().service(), child.target().key(), child.getHandler(), input, delayMillis);
-        } else if (instruction instanceof Instruction.Emit(EffectType type, long delayMillis)) {
+        } else if (instruction instanceof Instruction.Emit(EffectType type, long delayMillis, String payload)) {
             if (invocation.request().rerun() != null) {
                 step.get(UNUSED_FIELD); // The emit may be withheld, and the step must still have a record.
             }
-            step.emit(type.name(), new byte[0], delayMillis);
+            step.emit(type.name(), payload.getBytes(StandardCharsets.UTF_8), delayMillis);
         } else if (instruction instanceof Instruction.FieldAccess access) {
             Object result;
             try {

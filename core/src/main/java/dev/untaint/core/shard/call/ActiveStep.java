@@ -3,6 +3,7 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.key.KeyState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -28,9 +29,8 @@ final class ActiveStep implements StepSink {
     private final ShardContext context;
     private final @Nullable RerunGuard guard;
     private final long timeMillis;
+    private final @Nullable EmitPairing pairing;
 
-    private List<StepDetails.PairedEmit> pairedEmits = List.of();
-    private @Nullable EmitPairing pairing;
     private int idCount;
 
     ActiveStep(CallComponents parts, Call call, KeyState key, long nowMillis) {
@@ -46,6 +46,9 @@ final class ActiveStep implements StepSink {
         timeMillis = call.transcript.observedTimeMillis != 0
                 ? call.transcript.observedTimeMillis
                 : context.clusterClock.getMillis(nowMillis);
+        pairing = guard != null || (call.keyedRun != null && call.keyedRun.followsAbortedRun())
+                ? new EmitPairing(context, call, timeMillis, parts.effectLookups.takeResult(call))
+                : null;
         executor = new StepExecutor(
                 key,
                 this,
@@ -65,12 +68,25 @@ final class ActiveStep implements StepSink {
 
     /** Only after the step is closed. */
     List<StepDetails.PairedEmit> getPairedEmits() {
-        return pairedEmits;
+        return pairing == null ? List.of() : pairing.getPairedEmits();
+    }
+
+    /** Only once, after the step is closed. A step that failed withheld nothing but a conflicting write. */
+    List<StreamRecord.Withheld> takeWithheld(boolean failed) {
+        if (pairing == null) {
+            return List.of();
+        }
+        List<StreamRecord.Withheld> records = new ArrayList<>(failed ? List.of() : pairing.getRecords());
+        if (guard != null) {
+            records.addAll(guard.takeRecords());
+        }
+        return records;
     }
 
     /** Returns whether the step writes, sends or emits, or may have had that withheld. */
     boolean hasOutputs() {
-        return guard == null ? executor.hasOutputs() : !executor.getOps().isEmpty();
+        return !getPairedEmits().isEmpty()
+                || (guard == null ? executor.hasOutputs() : !executor.getOps().isEmpty());
     }
 
     @Override
@@ -82,9 +98,6 @@ final class ActiveStep implements StepSink {
     @Override
     public void checkSend(String service, String childKey, String handler, byte[] input) {
         OutgoingCalls.findOwner(context, service, childKey, handler, input);
-        if (guard != null) {
-            guard.onSend(service, childKey, handler);
-        }
     }
 
     @Override
@@ -96,26 +109,7 @@ final class ActiveStep implements StepSink {
 
     @Override
     public long withholdEmit(Op.Emit emit) {
-        StepDetails.PairedEmit paired = pairEmit(emit);
-        if (paired == null) {
-            return Ids.NONE;
-        }
-        if (pairedEmits.isEmpty()) {
-            pairedEmits = new ArrayList<>();
-        }
-        pairedEmits.add(paired);
-        return paired.withheld() ? paired.effectId() : Ids.NONE;
-    }
-
-    private StepDetails.@Nullable PairedEmit pairEmit(Op.Emit emit) {
-        if (guard != null) {
-            return guard.allowsEmit(emit)
-                    ? null
-                    : new StepDetails.PairedEmit(idCount - 1, emit.effectId(), true, false);
-        } else if (pairing == null && call.keyedRun != null && call.keyedRun.followsAbortedRun()) {
-            pairing = new EmitPairing(context.store, call.keyedRun, call.key);
-        }
-        return pairing == null ? null : pairing.pairEmit(emit, idCount - 1);
+        return pairing == null ? Ids.NONE : pairing.withholdEmit(emit, idCount - 1);
     }
 
     @Override

@@ -188,7 +188,7 @@ public final class Admission {
         if (attempt != null && attempt.entry != null) {
             parts.holds.endHold(call);
             parts.resumption.resume(call, attempt, attempt.entry);
-        } else if (attempt != null && !parts.resumption.canPairEmits(call, attempt)) {
+        } else if (attempt != null && !parts.effectLookups.canPairEmits(call, attempt)) {
             parts.holds.endHold(call); // The repair, for which this call waits, starts its work after the held calls.
             parked.add(call);
         } else {

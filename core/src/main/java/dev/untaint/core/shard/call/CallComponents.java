@@ -20,6 +20,7 @@ public final class CallComponents {
     public final OutgoingAttempts outgoingAttempts;
     public final IncomingAttempts incomingAttempts;
     public final JournalCleaner cleaner;
+    public final EffectLookups effectLookups;
     public final GracefulStop stop;
     public final HoldStatistics holds;
     public final KeyHandover handover;
@@ -70,6 +71,7 @@ public final class CallComponents {
         incomingAttempts = new IncomingAttempts(this);
         journal = new CallJournal(session, context);
         resumption = new Resumption(this);
+        effectLookups = new EffectLookups(this);
         cleaner = new JournalCleaner(this);
         keyExpiry = new KeyedCommandExpiry(this);
         stop = new GracefulStop(this);

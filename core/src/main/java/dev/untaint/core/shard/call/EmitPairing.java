@@ -1,103 +1,155 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
-import dev.untaint.core.record.StepDetails;
-import dev.untaint.core.store.JournalLayout;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.Rerun.PriorEffect;
+import dev.untaint.core.record.StepDetails.PairedEmit;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.resubmission.EffectRule;
+import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.KeyedEffect;
-import dev.untaint.core.store.Store;
-import dev.untaint.core.store.Table;
-import java.util.ArrayDeque;
+import dev.untaint.core.store.RunEffects;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one step of a command that runs anew from repeating an effect that an aborted run has attempted. An emit is
- * paired with an earlier effect of its key and type: one with its payload, or else the first that has no partner. It is
- * withheld unless a repair has cancelled or compensated that effect. It belongs to the holder of the key's lock.
+ * Applies the {@link EffectRule} to the emits of one step of a resubmitted request, or of a command that runs anew, and
+ * collects the records of its decisions. It belongs to the holder of the key's lock.
  */
 final class EmitPairing {
-    private static final class EarlierEffect {
-        final long id;
-        final boolean attempted;
-        boolean paired;
-        /** A partner with another payload leaves this false, so that the same payload is still withheld later. */
-        boolean pairedByPayload;
+    private final ShardContext context;
+    private final Call call;
+    private final long timeMillis;
+    private final Map<String, Long> otherRunIdsByType;
+    private final List<PairedEmit> pairedEmits = new ArrayList<>();
+    private final List<StreamRecord.Withheld> records = new ArrayList<>();
+    private final Set<Long> storedDigests = new HashSet<>();
+    private @Nullable EffectRule rule;
 
-        EarlierEffect(long id, boolean attempted) {
-            this.id = id;
-            this.attempted = attempted;
-        }
+    /** {@code otherRunIdsByType} is the result of {@link EffectLookups}. */
+    EmitPairing(ShardContext context, Call call, long timeMillis, Map<String, Long> otherRunIdsByType) {
+        this.context = context;
+        this.call = call;
+        this.timeMillis = timeMillis;
+        this.otherRunIdsByType = otherRunIdsByType;
     }
 
-    private final String key;
-    private final Map<KeyedEffect, ArrayDeque<EarlierEffect>> effectsByPayload = new HashMap<>();
-    private final Map<String, ArrayDeque<EarlierEffect>> effectsByType = new HashMap<>();
-
-    EmitPairing(Store store, KeyedRun run, String key) {
-        this.key = key;
-        List<Map.Entry<byte[], KeyedEffect>> rows = new ArrayList<>();
-        store.scan(
-                JournalLayout.createEffectPrefix(run, key),
-                (entryKey, value) -> rows.add(Map.entry(entryKey, KeyedEffect.CODEC.decode(value))));
-        Map<Long, EarlierEffect> effectsById = new HashMap<>();
-        for (Map.Entry<byte[], KeyedEffect> row : rows) {
-            KeyedEffect stored = row.getValue();
-            if (JournalLayout.parseRunId(row.getKey()) != run.requestId()
-                    && !stored.isPairing()
-                    && stored.key().equals(key)) {
-                long id = JournalLayout.parseEffectId(row.getKey());
-                var effect = new EarlierEffect(id, store.get(Table.UNREVERSED_EFFECT.createKey(id)) != null);
-                effectsById.put(id, effect);
-                addEffect(stored, effect);
-            }
-        }
-        for (Map.Entry<byte[], KeyedEffect> row : rows) {
-            EarlierEffect effect = effectsById.get(JournalLayout.parseEffectId(row.getKey()));
-            if (effect != null && JournalLayout.parseRunId(row.getKey()) == run.requestId()) {
-                effect.paired = true;
-                effect.pairedByPayload = row.getValue().equals(KeyedEffect.createPairing(key, true));
-            }
-        }
+    List<PairedEmit> getPairedEmits() {
+        return pairedEmits;
     }
 
-    private void addEffect(KeyedEffect stored, EarlierEffect effect) {
-        effectsByType.computeIfAbsent(stored.type(), _ -> new ArrayDeque<>()).add(effect);
-        ArrayDeque<EarlierEffect> equalEffects = effectsByPayload.computeIfAbsent(stored, _ -> new ArrayDeque<>(1));
-        if (effect.attempted) {
-            equalEffects.addFirst(effect);
-        } else {
-            equalEffects.addLast(effect);
-        }
+    List<StreamRecord.Withheld> getRecords() {
+        return records;
     }
 
-    /** Returns null if {@code emit} has no partner. */
-    StepDetails.@Nullable PairedEmit pairEmit(Op.Emit emit, int outputIndex) {
-        EarlierEffect partner =
-                pollEffect(effectsByPayload.get(KeyedEffect.create(key, emit)), effect -> !effect.pairedByPayload);
-        boolean samePayload = partner != null;
-        if (partner == null) {
-            partner = pollEffect(effectsByType.get(emit.type()), effect -> !effect.paired);
+    /** Returns {@link Ids#NONE} if {@code emit} is to be executed, and otherwise the id that the handler gets. */
+    long withholdEmit(Op.Emit emit, int outputIndex) {
+        if (rule == null) {
+            rule = loadRule();
         }
-        if (partner == null) {
-            return null;
+        long payloadDigest = PriorEffect.computeDigest(emit.payload());
+        PriorEffect effect = new PriorEffect(
+                getTypeDigest(emit.type()),
+                storedDigests.contains(KeyedEffect.computeOldDigest(emit))
+                        ? KeyedEffect.computeOldDigest(emit)
+                        : payloadDigest,
+                EffectStatus.UNKNOWN,
+                emit.effectId(),
+                0,
+                0);
+        boolean attemptedElsewhere = otherRunIdsByType.containsKey(emit.type());
+        RerunGuard guard = call.guard;
+        EffectRule.Verdict verdict = guard == null
+                ? rule.classifyNewRunEmit(effect, attemptedElsewhere)
+                : rule.classifyResubmittedEmit(
+                        effect.withSite(guard.createNextSite(emit.type()), mayLackPairings() ? 0 : guard.getScope()));
+        WithheldKind kind = verdict.kind();
+        PriorEffect partner = verdict.partner();
+        long partnerId = partner == null ? Ids.NONE : partner.effectId();
+        long effectId = kind == WithheldKind.UNCHANGED_EFFECT ? partnerId : emit.effectId();
+        boolean hasOtherAttempts = guard == null
+                && kind != WithheldKind.UNCHANGED_EFFECT
+                && (attemptedElsewhere || rule.hasAttemptedEffects(effect.typeDigest()));
+        if (kind != null || partner != null || hasOtherAttempts) {
+            pairedEmits.add(new PairedEmit(
+                    outputIndex,
+                    effectId,
+                    kind != null,
+                    partner != null && partner.payloadDigest() == effect.payloadDigest(),
+                    new PairedEmit.Pairing(
+                            emit.type(),
+                            payloadDigest,
+                            partnerId,
+                            partner == null ? 0 : partner.payloadDigest(),
+                            hasOtherAttempts)));
         }
-        partner.paired = true;
-        return new StepDetails.PairedEmit(outputIndex, partner.id, partner.attempted, samePayload);
+        if (kind != null && (guard != null || kind.needsSignOff())) {
+            records.add(createRecord(kind, emit, effectId));
+        }
+        return kind == null ? Ids.NONE : effectId;
     }
 
-    private static @Nullable EarlierEffect pollEffect(
-            @Nullable ArrayDeque<EarlierEffect> effects, Predicate<EarlierEffect> condition) {
-        while (effects != null && !effects.isEmpty()) {
-            EarlierEffect effect = effects.removeFirst();
-            if (condition.test(effect)) {
-                return effect;
-            }
+    /** A new run does not know which repair has aborted its predecessor, and takes the newest. */
+    private StreamRecord.Withheld createRecord(WithheldKind kind, Op.Emit emit, long effectId) {
+        Rerun rerun = call.request.rerun();
+        return new StreamRecord.Withheld(
+                rerun == null ? call.epoch : rerun.epoch(),
+                rerun == null ? Objects.requireNonNull(call.keyedRun).firstRequestId() : rerun.originalId(),
+                call.request.id(),
+                call.key,
+                kind,
+                emit.type(),
+                effectId,
+                emit.payload());
+    }
+
+    private boolean mayLackPairings() {
+        return timeMillis - Ids.getTimeMillis(call.request.id()) >= CallJournal.KEY_LIFETIME_MILLIS;
+    }
+
+    private EffectRule loadRule() {
+        Rerun rerun = call.request.rerun();
+        KeyedRun run = rerun == null ? Objects.requireNonNull(call.keyedRun) : KeyedRun.create(call.request.id());
+        RunEffects stored = RunEffects.readKey(context.store, run, call.key);
+        return new EffectRule(rerun == null ? listAbortedEffects(stored) : rerun.effects(), stored.getConsumedById());
+    }
+
+    /** Returns the effects in the order in which emits with other payloads are paired with them. */
+    private List<PriorEffect> listAbortedEffects(RunEffects stored) {
+        List<RunEffects.Entry> entries = new ArrayList<>(stored.getEntries());
+        // A later run may have executed on another key what was cancelled on this one.
+        boolean anyReplaced = entries.removeIf(entry -> !entry.attempted()
+                && (stored.isReplaced(entry.id())
+                        || otherRunIdsByType.getOrDefault(entry.effect().type(), Ids.NONE) > entry.runId()));
+        entries.forEach(entry -> storedDigests.add(entry.effect().payloadDigest()));
+        // The order of ids is the order of emits only within one execution of the handler.
+        if (anyReplaced
+                || entries.stream().map(RunEffects.Entry::runId).distinct().count() > 1) {
+            entries.sort(Comparator.comparing(entry -> !entry.attempted()));
         }
-        return null;
+        return entries.stream()
+                .map(entry -> new PriorEffect(
+                        getTypeDigest(entry.effect().type()),
+                        entry.effect().payloadDigest(),
+                        entry.attempted() ? EffectStatus.UNKNOWN : EffectStatus.CANCELLED,
+                        entry.id(),
+                        0,
+                        0))
+                .toList();
+    }
+
+    private long getTypeDigest(String type) {
+        return Terms.ofKey(context.info.service(), type);
     }
 }

@@ -22,7 +22,7 @@ public final class PolicyFollower {
     private final SessionScope session;
     private final ShardContext context;
     private final EffectHolds effectHolds;
-    private long worklistEffectCount;
+    private long worklistPosition = StreamMessage.PolicyStatus.EMPTY.worklistPosition();
     private int verdictEpoch;
     private boolean heldCountKnown;
     private Policy policy = Policy.EMPTY;
@@ -72,7 +72,7 @@ public final class PolicyFollower {
     long appendWithheld(StreamRecord.Withheld record) {
         long position = session.stream.appendAttached(record);
         if (record.kind().needsSignOff()) {
-            session.stream.runWhenDurable(position, () -> worklistEffectCount++);
+            session.stream.runWhenDurable(position, () -> worklistPosition = position);
         }
         return position;
     }
@@ -88,7 +88,9 @@ public final class PolicyFollower {
 
     public void onTick(long nowMillis) {
         writeGuards.onTick(nowMillis);
-
+        if (worklistPosition < 0 && session.isRecovered()) {
+            worklistPosition = session.stream.getDurablePosition();
+        }
         if (policy.version() > 0) {
             if (verdictEpoch != parts.repair.getEpoch()) {
                 discardVerdicts(); // The repair may have excluded a request, or undone what tainted one.
@@ -98,9 +100,9 @@ public final class PolicyFollower {
                 effectHolds.onTick(nowMillis);
             }
             resubmitter.onTick(nowMillis);
-            if (!createStatus().equals(reportedStatus)) {
-                parts.repair.scheduleStatus();
-            }
+        }
+        if (reportedStatus != null && !createStatus().equals(reportedStatus)) {
+            parts.repair.scheduleStatus();
         }
     }
 
@@ -118,6 +120,6 @@ public final class PolicyFollower {
                                 effectHolds.getHeldCount(),
                                 parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
                         : null,
-                worklistEffectCount);
+                worklistPosition);
     }
 }

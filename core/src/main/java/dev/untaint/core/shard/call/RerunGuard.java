@@ -7,7 +7,6 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
-import dev.untaint.core.resubmission.EffectRule;
 import dev.untaint.core.resubmission.EmitSites;
 import dev.untaint.core.resubmission.KeyWrites;
 import dev.untaint.core.resubmission.ServiceTraits;
@@ -17,31 +16,28 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps one call of a resubmitted request from overwriting later writes and from repeating effects. It belongs to the
+ * Keeps one call of a resubmitted request from overwriting later writes, and names its emits and sends. It belongs to the
  * holder of the key's lock. What it withholds is recorded in the same append as the step.
  */
 final class RerunGuard {
     private final Rerun rerun;
     private final Call call;
-    private final String service;
     private final ServiceTraits traits;
     private final EmitSites emitSites;
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
     private KeyWrites keyWrites;
-    private boolean hasNewSend;
 
     private RerunGuard(Rerun rerun, Call call, ShardContext context, KeyWrites keyWrites) {
         this.rerun = rerun;
         this.call = call;
-        service = context.info.service();
         traits = context.code.getTraits();
-        emitSites = new EmitSites(service, call.key, call.handler, call.path);
+        emitSites = new EmitSites(context.info.service(), call.key, call.handler, call.path);
         this.keyWrites = keyWrites;
         for (Op output : call.attempt == null ? List.<Op>of() : call.attempt.repeatedOutputs) {
             if (output instanceof Op.Emit emit) {
                 emitSites.createNextSite(emit.type());
             } else if (output instanceof Op.Send send) {
-                onSend(send.service(), send.key(), send.handler());
+                createNextSendSite(send);
             }
         }
     }
@@ -64,7 +60,15 @@ final class RerunGuard {
     /** Throws {@link StepException} if {@code write} conflicts with one that follows the original. */
     void checkWrite(Op.Write write) {
         if (keyWrites.hasConflict(rerun, write, traits)) {
-            addWithheld(WithheldKind.CONFLICTING_WRITE, write.field(), Ids.NONE, new byte[0]);
+            withheld.add(new StreamRecord.Withheld(
+                    rerun.epoch(),
+                    rerun.originalId(),
+                    call.request.id(),
+                    call.key,
+                    WithheldKind.CONFLICTING_WRITE,
+                    write.field(),
+                    Ids.NONE,
+                    new byte[0]));
             throw new StepException(
                     Outcome.HANDLER_FAILED,
                     "field " + write.field() + " was written after the undone request "
@@ -72,45 +76,40 @@ final class RerunGuard {
         }
     }
 
-    void onSend(String childService, String key, String handler) {
-        hasNewSend |= !rerun.emitSites().contains(emitSites.createNextSendSite(childService, key, handler));
+    long createNextSite(String type) {
+        return EmitSites.resolveSite(rerun.requestSite(), emitSites.createNextSite(type));
     }
 
-    /**
-     * Returns the request for the step's record, which its children inherit. A child that the original did not send
-     * would otherwise take the sites of a sibling on the same key.
-     */
-    RequestInfo getRecordedRequest() {
-        RequestInfo request = call.request;
-        return hasNewSend
-                ? new RequestInfo(
-                        request.id(),
-                        request.parentId(),
-                        request.principal(),
-                        request.traceId(),
-                        rerun.withoutEmitSites())
-                : request;
+    long getScope() {
+        return EmitSites.resolveSite(rerun.requestSite(), emitSites.getScope());
     }
 
-    boolean allowsEmit(Op.Emit emit) {
-        WithheldKind kind =
-                EffectRule.classify(rerun, service, emitSites.createNextSite(emit.type()), emit.type(), emit.payload());
-        if (kind != null) {
-            addWithheld(kind, emit.type(), emit.effectId(), emit.payload());
+    private long createNextSendSite(Op.Send send) {
+        return EmitSites.resolveSite(
+                rerun.requestSite(), emitSites.createNextSendSite(send.service(), send.key(), send.handler()));
+    }
+
+    /** Returns the request for the record of the step with {@code ops}, which its children inherit. Once per step. */
+    RequestInfo createRecordedRequest(List<Op> ops) {
+        List<Rerun.ChildSite> childSites = new ArrayList<>();
+        for (Op op : ops) {
+            if (op instanceof Op.Send send) {
+                childSites.add(new Rerun.ChildSite(send.childId(), createNextSendSite(send)));
+            }
         }
-        return kind == null;
+        childSites.removeIf(child -> !rerun.emitSites().contains(child.site()));
+        RequestInfo request = call.request;
+        return new RequestInfo(
+                request.id(),
+                request.parentId(),
+                request.principal(),
+                request.traceId(),
+                rerun.withChildSites(childSites));
     }
 
-    private void addWithheld(WithheldKind kind, String name, long effectId, byte[] payload) {
-        withheld.add(new StreamRecord.Withheld(
-                rerun.epoch(), rerun.originalId(), call.request.id(), call.key, kind, name, effectId, payload));
-    }
-
-    /** Returns the records for the step that has ended. A step that failed withheld nothing but a conflicting write. */
-    List<StreamRecord.Withheld> takeRecords(boolean stepFailed) {
-        List<StreamRecord.Withheld> records = withheld.stream()
-                .filter(record -> !stepFailed || record.kind() == WithheldKind.CONFLICTING_WRITE)
-                .toList();
+    /** Returns the records for the step that has ended. */
+    List<StreamRecord.Withheld> takeRecords() {
+        List<StreamRecord.Withheld> records = List.copyOf(withheld);
         withheld.clear();
         return records;
     }

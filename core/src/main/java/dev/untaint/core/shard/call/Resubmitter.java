@@ -2,6 +2,7 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
@@ -190,6 +191,8 @@ public final class Resubmitter {
         int shardEpoch = parts.repair.getEpoch();
         var send = new Op.Send(
                 requestId, context.info.service(), candidate.key(), candidate.handler(), candidate.input(), 0);
+        // The command of a child may still run anew, and must then know the effects of this request.
+        KeyedRun keyedRun = parent == null ? null : candidate.keyedRun();
         long position = session.stream.append(new StreamRecord.Step(
                 sender,
                 Rerun.SENDER_PATH,
@@ -202,8 +205,8 @@ public final class Resubmitter {
                 0,
                 null,
                 session.clock.createTimestamp(timeMillis),
-                StepDetails.NONE));
-        parts.outbox.add(new StoredSend(sender, shardEpoch, send), position);
+                StepDetails.create(keyedRun)));
+        parts.outbox.add(new StoredSend(sender, shardEpoch, send, keyedRun), position);
         runningIds.add(requestId);
         permits--;
         return true;

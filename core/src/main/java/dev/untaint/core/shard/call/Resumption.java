@@ -45,10 +45,6 @@ public final class Resumption {
     /** The {@link CallId} or {@link CallJournal.KeyDigest} of each call that has an attempt in progress. */
     private final Set<Object> activeKeys = new HashSet<>();
 
-    private int effectsEpoch;
-    /** With this position, the store has all that {@link EmitPairing} reads. */
-    private long effectsPosition;
-
     Resumption(CallComponents parts) {
         this.parts = parts;
         session = parts.session;
@@ -199,25 +195,6 @@ public final class Resumption {
         return false;
     }
 
-    /** Returns false while a step might repeat an effect of an aborted run, because the store lacks its status. */
-    boolean canPairEmits(Call call, Attempt attempt) {
-        if (call.queryHandler
-                || (attempt.abortedRunId == Ids.NONE
-                        && (call.keyedRun == null || !call.keyedRun.followsAbortedRun()))) {
-            return true;
-        } else if (!session.isRepairFinished()) {
-            return false;
-        } else if (effectsEpoch != parts.repair.getEpoch()) {
-            effectsEpoch = parts.repair.getEpoch();
-            effectsPosition = session.stream.getLastPosition();
-        }
-        return session.isStored(effectsPosition);
-    }
-
-    void onEmitsPaired(long position) {
-        effectsPosition = position;
-    }
-
     /** Ends a waiting call with a last step whose outcome is unknown, so that its request is listed. */
     void stop(Call call, String reason) {
         Attempt attempt = call.attempt;
@@ -236,6 +213,7 @@ public final class Resumption {
     }
 
     void onAttemptEnded(Call call, Attempt attempt) {
+        parts.effectLookups.takeResult(call);
         if (attempt.activeKey != null) {
             activeKeys.remove(attempt.activeKey);
         }

@@ -63,10 +63,8 @@ final class StepRecorder {
             boolean failed = output != null && output.outcome() != Outcome.OK;
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
-            if (call.guard != null) {
-                call.guard
-                        .takeRecords(failed)
-                        .forEach(record -> call.writePosition = parts.policy.appendWithheld(record));
+            for (StreamRecord.Withheld record : step.takeWithheld(failed)) {
+                call.writePosition = parts.policy.appendWithheld(record);
             }
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= parts.repair.isUnderRepair(call.key, ops);
@@ -132,7 +130,7 @@ final class StepRecorder {
         StepDetails details = detailed ? createDetails(step, ops, digest, output) : StepDetails.NONE;
         codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
-                call.guard == null ? call.request : call.guard.getRecordedRequest(),
+                call.guard == null ? call.request : call.guard.createRecordedRequest(ops),
                 call.path,
                 call.key,
                 call.handler,
@@ -157,18 +155,26 @@ final class StepRecorder {
         if (point != null) {
             parts.journal.add(record, point, position);
         }
-        if (call.keyedRun != null && !details.pairedEmits().isEmpty()) {
-            parts.resumption.onEmitsPaired(position);
-            context.count(
-                    Counter.EFFECTS_NOT_REPEATED,
-                    details.pairedEmits().stream()
-                            .filter(StepDetails.PairedEmit::withheld)
-                            .count());
+        if (!details.pairedEmits().isEmpty()) {
+            onEmitsPaired(call, details.pairedEmits(), position);
         }
         if (resumable && call.isRoot() && output != null) {
             recordRequestEnd(call, output);
         }
         applyOps(step, record, position);
+    }
+
+    private void onEmitsPaired(Call call, List<StepDetails.PairedEmit> pairedEmits, long position) {
+        if (call.guard != null) {
+            parts.effectLookups.onEmitsPaired(call.request.id(), position);
+        } else if (call.keyedRun != null) {
+            parts.effectLookups.onEmitsPaired(call.keyedRun.requestId(), position);
+            context.count(
+                    Counter.EFFECTS_NOT_REPEATED,
+                    pairedEmits.stream()
+                            .filter(StepDetails.PairedEmit::withheld)
+                            .count());
+        }
     }
 
     /**

@@ -1,0 +1,126 @@
+package dev.untaint.simulator;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Takes requests through several incidents, and lists what became of their effects. Each service has two shards. */
+final class EffectScenario {
+    final Scenario scenario =
+            new Scenario(new ClusterOptions(2, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+
+    EffectScenario() {
+        scenario.runFor(2_000);
+    }
+
+    static Instruction emitPayout(String payload, long delayMillis) {
+        return new Instruction.Emit(EffectType.PAYOUT, delayMillis, payload);
+    }
+
+    static Instruction callKey(ServiceKey key, Instruction... instructions) {
+        return Scenario.call(Program.createCommand(key, instructions));
+    }
+
+    static Instruction sendChild(ServiceKey key, long delayMillis, Instruction... instructions) {
+        return new Instruction.Send(Program.createCommand(key, instructions), delayMillis);
+    }
+
+    /** Ends the call unless {@code field} is set. */
+    static Instruction requireFlag(String field) {
+        return new Instruction.AtLeast(field, 1, true);
+    }
+
+    static Instruction setFlag(String field, boolean isSet) {
+        return new Instruction.Put(field, new Value.Int(isSet ? 1 : 0));
+    }
+
+    /** Returns a key of the service of {@code key} on its other shard. */
+    ServiceKey findKeyOnOtherShard(ServiceKey key) {
+        return IntStream.range(0, 100)
+                .mapToObj(index -> new ServiceKey(key.service(), "k" + index))
+                .filter(other -> !scenario.getShard(other).equals(scenario.getShard(key)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    ClientRequest submitWithKey(Program program, String idempotencyKey) {
+        return scenario.getSimulation()
+                .getClients()
+                .submit(
+                        scenario.getShard(program.target()).getNewestInstance(),
+                        Scenario.USER,
+                        program,
+                        idempotencyKey);
+    }
+
+    /** Undoes all requests of {@code principal}, and returns the repair's id. */
+    int runRepair(String principal) {
+        int epoch = getState().getDoneEpoch() + 1;
+        scenario.runFor(10);
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(now -> new Selector(principal, 0, now, null, null), true, _ -> {});
+        scenario.waitUntil("the repair is done", () -> getState().getDoneEpoch() == epoch);
+        return epoch;
+    }
+
+    void runResubmission(int repairId) {
+        scenario.getSimulation().getResponder().resubmitWhenDone(repairId, 100);
+        scenario.waitUntil(
+                "the resubmission is done",
+                () -> !scenario.getSimulation().getResponder().hasWork());
+    }
+
+    /** Returns the payload of each effect id that was attempted and not compensated. */
+    List<String> listExecutedPayloads() {
+        List<EffectSink.Delivery> deliveries =
+                scenario.getSimulation().getSink().getDeliveries();
+        Set<Long> ids = deliveries.stream().map(EffectSink.Delivery::effectId).collect(Collectors.toSet());
+        deliveries.stream()
+                .filter(delivery -> delivery.isCompensation() && delivery.isSuccessful())
+                .forEach(delivery -> ids.remove(delivery.effectId()));
+        return streamRecords(StreamRecord.Step.class)
+                .flatMap(step -> step.ops().stream())
+                .filter(Op.Emit.class::isInstance)
+                .map(Op.Emit.class::cast)
+                .filter(emit -> ids.contains(emit.effectId()))
+                .map(emit -> new String(emit.payload(), StandardCharsets.UTF_8))
+                .toList();
+    }
+
+    /** Returns the payload of each withheld effect on any worklist. */
+    List<String> listWorklistPayloads() {
+        return streamRecords(StreamRecord.Withheld.class)
+                .filter(withheld -> withheld.kind().needsSignOff())
+                .map(withheld -> new String(withheld.payload(), StandardCharsets.UTF_8))
+                .toList();
+    }
+
+    <R extends StreamRecord> Stream<R> streamRecords(Class<R> type) {
+        return getState().getRecords().stream()
+                .map(DurableRecord::record)
+                .filter(type::isInstance)
+                .map(type::cast);
+    }
+
+    private DurableState getState() {
+        return scenario.getCluster().getDurableState();
+    }
+}

@@ -1,0 +1,285 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.EffectScenario.callKey;
+import static dev.untaint.simulator.EffectScenario.emitPayout;
+import static dev.untaint.simulator.EffectScenario.requireFlag;
+import static dev.untaint.simulator.EffectScenario.sendChild;
+import static dev.untaint.simulator.EffectScenario.setFlag;
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.record.Outcome;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which effects a new run or a resubmission executes. Each of two forgers has written its own field of both keys. */
+class RepeatedEffectsTest {
+    private static final String FIRST = "first";
+    private static final String SECOND = "second";
+    private static final Instruction READ_FIRST = new Instruction.Get(FIRST);
+    private static final Instruction READ_SECOND = new Instruction.Get(SECOND);
+    /** A repair within this time cancels an effect, drops a child or aborts a command. */
+    private static final long DELAY_MILLIS = 10_000;
+
+    private static final Instruction SLEEP = new Instruction.Sleep(DELAY_MILLIS);
+
+    private final EffectScenario incidents = new EffectScenario();
+    private final Scenario scenario = incidents.scenario;
+
+    @BeforeEach
+    void forgeValues() {
+        for (ServiceKey key : List.of(A, B)) {
+            scenario.runCommand(FIRST, key, setFlag(FIRST, true));
+            scenario.runCommand(SECOND, key, setFlag(SECOND, true));
+        }
+    }
+
+    @Test
+    void resubmissionOfANewRunExecutesOnlyItsCancelledEffect() {
+        Program program = Program.createCommand(
+                A, READ_FIRST, READ_SECOND, emitPayout("deposit", 0), SLEEP, emitPayout("rest", DELAY_MILLIS));
+        abortRun(program, FIRST);
+        completeRun(program);
+        incidents.runResubmission(incidents.runRepair(SECOND));
+
+        assertEffects(List.of("deposit", "rest"), List.of());
+    }
+
+    @Test
+    void resubmissionOfANewRunKnowsAnEffectThatOnlyTheAbortedRunEmitted() {
+        scenario.runCommand(USER, B, setFlag("pays", true), setFlag("tips", false));
+        scenario.runCommand(SECOND, B, setFlag("tips", true));
+        Program program = Program.createCommand(
+                A,
+                callKey(B, requireFlag("tips"), emitPayout("tip", 3 * DELAY_MILLIS)),
+                callKey(B, requireFlag("pays"), emitPayout("pay", 0)),
+                READ_FIRST,
+                SLEEP);
+        abortRun(program, FIRST);
+        scenario.runCommand(SECOND, B, setFlag("pays", false));
+        completeRun(program);
+        incidents.runResubmission(incidents.runRepair(SECOND));
+
+        scenario.assertPromisesHold();
+        assertThat(incidents.listExecutedPayloads()).containsExactly("pay");
+    }
+
+    @Test
+    void newRunDoesNotRepeatTheEffectOfAResubmittedChild() {
+        Program program = Program.createCommand(
+                A,
+                READ_SECOND,
+                sendChild(B, 0, READ_FIRST, emitPayout("pay", 5_000)),
+                new Instruction.Sleep(4 * DELAY_MILLIS));
+        ClientRequest aborted = incidents.submitWithKey(program, "key");
+        scenario.runFor(500);
+        incidents.runResubmission(incidents.runRepair(FIRST));
+        scenario.runFor(6_000);
+        assertThat(incidents.listExecutedPayloads()).containsExactly("pay");
+        incidents.runRepair(SECOND);
+        assertThat(scenario.waitForOutcome(aborted)).isEqualTo(Outcome.REQUEST_UNDONE);
+        completeRun(program);
+
+        assertEffects(List.of("pay"), List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"500", "80"})
+    void thirdRunListsAnEffectThatReplacesThatOfTheSecond(String lastAmount) {
+        Program program = Program.createCommand(
+                A,
+                callKey(B, requireFlag("500"), emitPayout("500", DELAY_MILLIS)),
+                callKey(B, requireFlag("88"), emitPayout("88", 0)),
+                callKey(B, requireFlag("80"), emitPayout("80", 0)),
+                SLEEP);
+        selectAmount(USER, lastAmount);
+        selectAmount(SECOND, "88");
+        selectAmount(FIRST, "500");
+        abortRun(program, FIRST);
+        abortRun(program, SECOND);
+        completeRun(program);
+
+        assertEffects(List.of("88"), List.of(lastAmount));
+    }
+
+    @Test
+    void newRunListsAnEffectThatHasMovedToAKeyOfAnotherShard() {
+        ServiceKey other = incidents.findKeyOnOtherShard(B);
+        scenario.runCommand(USER, other, setFlag("pays", true));
+        scenario.runCommand(FIRST, other, setFlag("pays", false));
+        Program program = Program.createCommand(
+                A,
+                callKey(B, requireFlag(FIRST), emitPayout("pay", 0)),
+                callKey(other, requireFlag("pays"), emitPayout("pay", 0)),
+                SLEEP);
+        abortRun(program, FIRST);
+        completeRun(program);
+
+        assertEffects(List.of("pay"), List.of("pay"));
+    }
+
+    @Test
+    void newRunExecutesWhatTheAbortedRunDidNotReach() {
+        ServiceKey other = incidents.findKeyOnOtherShard(B);
+        Instruction pay = emitPayout("pay", 0);
+        Program program =
+                Program.createCommand(A, READ_FIRST, callKey(B, pay), SLEEP, callKey(other, pay), callKey(B, pay));
+        abortRun(program, FIRST);
+        completeRun(program);
+
+        assertEffects(List.of("pay", "pay", "pay"), List.of());
+    }
+
+    @Test
+    void newRunListsAnAdditionalEffectOnlyOnce() {
+        scenario.runCommand(USER, A, setFlag("points", true));
+        scenario.runCommand(FIRST, A, setFlag("points", false));
+        Program program = Program.createCommand(
+                A,
+                READ_SECOND,
+                callKey(A, requireFlag("points"), emitPayout("voucher", 0)),
+                emitPayout("receipt", 0),
+                SLEEP);
+        abortRun(program, FIRST);
+        abortRun(program, SECOND);
+        completeRun(program);
+
+        assertEffects(List.of("receipt"), List.of("voucher"));
+    }
+
+    @Test
+    void resubmissionListsAnEqualEffectOfADroppedChildOnlyOnce() {
+        Instruction pay = emitPayout("instalment", 0);
+        scenario.runCommand(USER, A, READ_FIRST, READ_SECOND, pay, sendChild(A, DELAY_MILLIS, pay));
+        scenario.runFor(1_000);
+        incidents.runResubmission(incidents.runRepair(FIRST));
+        scenario.runFor(2 * DELAY_MILLIS);
+        assertThat(incidents.listWorklistPayloads()).containsExactly("instalment");
+        incidents.runResubmission(incidents.runRepair(SECOND));
+
+        assertEffects(List.of("instalment"), List.of("instalment"));
+    }
+
+    /** The first call takes over the attempted effect, and the second call still emits one if it {@code addsEffect}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resubmissionCountsTheEqualEffectsOfAKey(boolean addsEffect) {
+        scenario.runCommand(USER, B, setFlag("new", true), setFlag("old", addsEffect));
+        scenario.runCommand(FIRST, B, setFlag("new", false), setFlag("old", true));
+        scenario.runCommand(
+                USER,
+                A,
+                callKey(B, requireFlag("new"), emitPayout("voucher", 0)),
+                callKey(B, requireFlag("old"), emitPayout("voucher", 0)));
+        scenario.runFor(1_000);
+        incidents.runResubmission(incidents.runRepair(FIRST));
+
+        assertEffects(List.of("voucher"), addsEffect ? List.of("voucher") : List.of());
+    }
+
+    @Test
+    void resubmissionDoesNotGiveAChildTheCancelledEffectOfItsSibling() {
+        scenario.runCommand(USER, B, setFlag("large", true));
+        scenario.runCommand(FIRST, B, setFlag("large", false));
+        scenario.runCommand(
+                USER,
+                A,
+                READ_FIRST,
+                sendChild(B, 0, requireFlag("large"), emitPayout("900", 0)),
+                sendChild(B, 200, emitPayout("50", DELAY_MILLIS)));
+        scenario.runFor(1_000);
+        incidents.runResubmission(incidents.runRepair(FIRST));
+
+        assertEffects(List.of("50"), List.of("900"));
+    }
+
+    @Test
+    void secondResubmissionRecognizesTheEffectThatTheFirstExecuted() {
+        scenario.runCommand(USER, A, READ_FIRST, READ_SECOND, emitPayout("pay", DELAY_MILLIS));
+        incidents.runResubmission(incidents.runRepair(FIRST));
+        scenario.runFor(2 * DELAY_MILLIS);
+        incidents.runResubmission(incidents.runRepair(SECOND));
+
+        assertEffects(List.of("pay"), List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void worklistVersionStaysChangedWhenTheShardOfAWithheldEffectEnds(boolean restarts) {
+        scenario.runCommand(USER, A, READ_FIRST, sendChild(B, DELAY_MILLIS, emitPayout("pay", 0)));
+        incidents.runResubmission(incidents.runRepair(FIRST));
+        List<Object> cachedVersion = getWorklistVersion();
+        scenario.waitUntil(
+                "the effect is withheld",
+                () -> !incidents.listWorklistPayloads().isEmpty());
+
+        scenario.getShard(B).getProcess().crash();
+        if (restarts) {
+            scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        }
+        scenario.runFor(DELAY_MILLIS);
+
+        assertThat(getWorklistVersion()).isNotEqualTo(cachedVersion);
+    }
+
+    @Test
+    void worklistVersionChangesOnlyWhenANewRunListsAnEffect() {
+        Program program = Program.createCommand(
+                A, callKey(B, requireFlag(FIRST), emitPayout("500", 0)), SLEEP, callKey(B, emitPayout("80", 0)));
+        abortRun(program, FIRST);
+        List<Object> cachedVersion = getWorklistVersion();
+        scenario.runCommand(USER, B, emitPayout("unrelated", 0));
+        scenario.runFor(1_000);
+        assertThat(getWorklistVersion()).isEqualTo(cachedVersion);
+
+        completeRun(program);
+        scenario.runFor(1_000);
+        assertThat(getWorklistVersion()).isNotEqualTo(cachedVersion);
+    }
+
+    private List<Object> getWorklistVersion() {
+        return scenario.getCluster().getMetadataNodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.getCoordinator().findPolicyControl()))
+                .findFirst()
+                .orElseThrow()
+                .getWorklistVersion(1);
+    }
+
+    private void selectAmount(String principal, String amount) {
+        scenario.runCommand(
+                principal,
+                B,
+                Stream.of("500", "88", "80")
+                        .map(field -> setFlag(field, field.equals(amount)))
+                        .toArray(Instruction[]::new));
+    }
+
+    private void abortRun(Program program, String forger) {
+        ClientRequest request = incidents.submitWithKey(program, "key");
+        scenario.runFor(1_500);
+        incidents.runRepair(forger);
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.REQUEST_UNDONE);
+    }
+
+    private void completeRun(Program program) {
+        assertThat(scenario.waitForOutcome(incidents.submitWithKey(program, "key")))
+                .isEqualTo(Outcome.OK);
+    }
+
+    private void assertEffects(List<String> executedPayloads, List<String> worklistPayloads) {
+        scenario.assertPromisesHold();
+        assertThat(incidents.listExecutedPayloads()).as("executed").isEqualTo(executedPayloads);
+        assertThat(incidents.listWorklistPayloads()).as("on a worklist").isEqualTo(worklistPayloads);
+    }
+}
