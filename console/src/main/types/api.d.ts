@@ -67,6 +67,7 @@ declare namespace Api {
     key: string;
     position: number;
     ops: Operation[];
+    omitted_ops?: number;
   }
   interface FieldChange {
     field: string;
@@ -78,6 +79,7 @@ declare namespace Api {
     position: number;
     epoch: number;
     changes: FieldChange[];
+    omitted_changes?: number;
   }
   interface TimeRange {
     from: string | null;

@@ -51,8 +51,13 @@ public final class Main {
     }
 
     static CommandLine createCommandLine() {
-        // An argument that starts with @ is a principal or a key, not a file of arguments.
-        return new CommandLine(new Main()).setExpandAtFiles(false).setExecutionExceptionHandler(Main::reportFailure);
+        // An argument that starts with @ is a principal or a key, not a file of arguments. An option's value may
+        // look like an option or a subcommand, since an attacker can choose a principal.
+        return new CommandLine(new Main())
+                .setExpandAtFiles(false)
+                .setAllowOptionsAsOptionParameters(true)
+                .setAllowSubcommandsAsOptionParameters(true)
+                .setExecutionExceptionHandler(Main::reportFailure);
     }
 
     /** Prints one line for a failure that the user can act on. Any other is a bug, and gets its stack trace. */

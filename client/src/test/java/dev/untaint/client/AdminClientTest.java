@@ -51,6 +51,14 @@ class AdminClientTest {
         }
     }
 
+    @Test
+    void keepsEveryDigitOfANumber() throws Exception {
+        String body = "{\"cents\":1234567890.123456789012,\"rate\":0.0" + "1".repeat(1_000) + "}";
+        try (AdminClient admin = createClient(startServer(200, body, 0))) {
+            assertThat(admin.get("/v1/requests/r1")).hasToString(body);
+        }
+    }
+
     private static AdminClient createClient(URI... urls) {
         return new AdminClient(List.of(urls), "token", Duration.ofSeconds(10));
     }

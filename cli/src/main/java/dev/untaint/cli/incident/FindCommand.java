@@ -132,6 +132,7 @@ public final class FindCommand {
             }
             lastPath = path;
             step.path("ops").forEach(op -> TerminalText.printLine(out, depth + 1, StepText.describeOp(op)));
+            printOmittedCount(out, depth + 1, step);
         }
         if (request.path("truncated").asBoolean()) {
             out.println("(the request has more steps than the server shows)");
@@ -144,5 +145,14 @@ public final class FindCommand {
                 out, 0, step ? StepText.describeRequest(record) : "the repair of epoch " + record.path("epoch"));
         record.path("ops").forEach(op -> TerminalText.printLine(out, 1, StepText.describeOp(op)));
         record.path("changes").forEach(change -> TerminalText.printLine(out, 1, StepText.describeChange(change)));
+        printOmittedCount(out, 1, record);
+    }
+
+    private static void printOmittedCount(PrintWriter out, int depth, JsonNode record) {
+        long count = record.path("omitted_ops").asLong(0)
+                + record.path("omitted_changes").asLong(0);
+        if (count > 0) {
+            TerminalText.printLine(out, depth, "(" + count + " more, which the server does not show)");
+        }
     }
 }

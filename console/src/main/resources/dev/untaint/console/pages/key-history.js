@@ -1,7 +1,7 @@
 import { TIME_RANGE_FIELDS } from "../ui/forms.js";
 import { createCard, createEmptyState, createHeading } from "../ui/layout.js";
 import { createPagedList, createQueryView, createTimeRangeView } from "../ui/list.js";
-import { renderOperation, renderRestoredField } from "../ui/operations.js";
+import { renderOmittedCount, renderOperation, renderRestoredField } from "../ui/operations.js";
 import { HANDLER_COLUMN, PRINCIPAL_COLUMN, REQUEST_COLUMN, TIME_COLUMN } from "../ui/table.js";
 
 /** @type {Field[]} */
@@ -26,7 +26,9 @@ const COLUMNS = [
   {
     title: "Operations",
     render: (entry) =>
-      entry.type === "step" ? entry.ops.map(renderOperation) : entry.changes.map(renderRestoredField),
+      entry.type === "step"
+        ? [...entry.ops.map(renderOperation), ...renderOmittedCount(entry.omitted_ops)]
+        : [...entry.changes.map(renderRestoredField), ...renderOmittedCount(entry.omitted_changes)],
   },
 ];
 

@@ -22,6 +22,11 @@ function renderField(field) {
   return createElement("b", {}, renderText(field), " ");
 }
 
+/** @param {number | undefined} count of the operations or changes for which the row had no room */
+export function renderOmittedCount(count) {
+  return count ? [createElement("div", {}, renderMuted(`${count} more, which the server does not show`))] : [];
+}
+
 /** @param {Api.FieldChange} change */
 export function renderRestoredField({ field, before, after }) {
   return createLine("write", [renderField(field), renderValue(before), renderMuted(" → "), renderValue(after)]);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface MetadataCommand {
     Codec<MetadataCommand> CODEC = new VersionedCodec<>(MetadataCommand.class);
 
-    /** An empty {@code idempotencyKey} always creates a repair. */
+    /** An empty {@code idempotencyKey} always creates a repair. {@code maxOpenIds} bounds the ids of all open repairs' selectors, unless it is 0. */
     @Tag(0)
     record Create(
             Selector selector,
@@ -33,7 +33,8 @@ public sealed interface MetadataCommand {
             String idempotencyKey,
             long requestDigest,
             long timeMillis,
-            @Since(5) long retentionMillis)
+            @Since(5) long retentionMillis,
+            @Since(5) long maxOpenIds)
             implements MetadataCommand {
         /** Creates a repair whose selector was not resolved from other criteria. */
         public Create(
@@ -43,7 +44,7 @@ public sealed interface MetadataCommand {
                 long requestDigest,
                 long timeMillis,
                 long retentionMillis) {
-            this(selector, "", apply, idempotencyKey, requestDigest, timeMillis, retentionMillis);
+            this(selector, "", apply, idempotencyKey, requestDigest, timeMillis, retentionMillis, 0);
         }
     }
 

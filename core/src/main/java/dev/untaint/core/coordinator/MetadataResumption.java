@@ -74,7 +74,10 @@ final class MetadataResumption {
         int epoch = state.getEpoch();
         int groupCount = term.groups.getGroupCount();
         // The lost entries may have added any group of the file.
-        List<Integer> groups = IntStream.range(0, Math.max(groupCount, term.node.fileGroupCount().getAsInt())).boxed().toList();
+        List<Integer> groups = IntStream.range(
+                        0, Math.max(groupCount, term.node.fileGroupCount().getAsInt()))
+                .boxed()
+                .toList();
         Map<Integer, StateReply> replies = collector.collectReplies(new StateRequest(epoch + 1, 0), groups);
         if (replies.keySet().containsAll(groups)) {
             term.propose(createAdoption(replies.values()), _ -> {
@@ -117,6 +120,7 @@ final class MetadataResumption {
                 commit.selectorEndMillis(),
                 new Repair.Plan(counts, 0),
                 new Repair.Committed(commit.epoch(), found.attempt(), counts),
-                0);
+                0,
+                null);
     }
 }

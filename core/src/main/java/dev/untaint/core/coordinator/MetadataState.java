@@ -8,6 +8,7 @@ import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.repair.IdCounts;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
 import java.util.Collection;
@@ -241,6 +242,16 @@ final class MetadataState {
         if (repairs.values().stream().filter(Repair::isOpen).count() >= MAX_OPEN_REPAIRS) {
             return new Conflict("the limit of " + MAX_OPEN_REPAIRS + " open repairs is reached; cancel a plan first");
         }
+        long openIdCount = repairs.values().stream()
+                .filter(Repair::isOpen)
+                .mapToLong(repair -> repair.getIdCounts().getTotal())
+                .sum();
+        long idCount = IdCounts.countIds(create.selector()).getTotal();
+        if (create.maxOpenIds() > 0 && openIdCount > 0 && idCount > 0 && openIdCount + idCount > create.maxOpenIds()) {
+            return new Conflict(
+                    "the open repairs have %d ids, and the heap of a metadata node permits %d; cancel a plan first"
+                            .formatted(openIdCount, create.maxOpenIds()));
+        }
         Repair.State state = create.apply() ? new Repair.Queued(++lastOrder, Long.MAX_VALUE) : new Repair.Unapplied("");
         putRepair(new Repair(
                 ++lastRepairId,
@@ -251,7 +262,8 @@ final class MetadataState {
                 create.timeMillis(),
                 null,
                 state,
-                create.retentionMillis()));
+                create.retentionMillis(),
+                null));
         return new Accepted(lastRepairId);
     }
 
@@ -290,6 +302,6 @@ final class MetadataState {
     }
 
     private void putRepair(Repair repair) {
-        repairs.put(repair.id(), repair);
+        repairs.put(repair.id(), repair.dropIdsIfEnded());
     }
 }

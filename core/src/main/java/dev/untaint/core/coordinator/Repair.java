@@ -3,8 +3,11 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.IdCounts;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestDigest identifies the request that used {@code idempotencyKey}
  * @param plan absent until a run has completed its first round
  * @param retentionMillis how far back from {@code createdMillis} the repair reaches; 0 if the log does not have it
+ * @param droppedIds present if the repair has ended, and {@code selector} no longer has its long lists of ids
  */
 public record Repair(
         long id,
@@ -24,7 +28,10 @@ public record Repair(
         long createdMillis,
         @Nullable Plan plan,
         State state,
-        @Since(5) long retentionMillis) {
+        @Since(5) long retentionMillis,
+        @Since(5) @Nullable IdCounts droppedIds) {
+
+    private static final int MAX_RETAINED_IDS = 100;
 
     /** {@code durationMillis} counts from the creation of the repair to its first complete closure. */
     public record Plan(TraceCounts counts, long durationMillis) {}
@@ -59,12 +66,64 @@ public record Repair(
 
     Repair withState(State next) {
         return new Repair(
-                id, selector, criteria, idempotencyKey, requestDigest, createdMillis, plan, next, retentionMillis);
+                id,
+                selector,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                plan,
+                next,
+                retentionMillis,
+                droppedIds);
     }
 
     Repair withPlan(Plan next) {
         return new Repair(
-                id, selector, criteria, idempotencyKey, requestDigest, createdMillis, next, state, retentionMillis);
+                id,
+                selector,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                next,
+                state,
+                retentionMillis,
+                droppedIds);
+    }
+
+    /** Only an open repair is traced by its selector. The log groups keep that of a committed one with its closure. */
+    Repair dropIdsIfEnded() {
+        IdCounts counts = getIdCounts();
+        if (isOpen() || droppedIds != null || counts.getTotal() <= MAX_RETAINED_IDS) {
+            return this;
+        }
+        Inclusion include = selector.include();
+        Selector description = new Selector(
+                selector.principal(),
+                selector.fromMillis(),
+                selector.toMillis(),
+                selector.requestIds() == null ? null : new long[0],
+                selector.traceIds() == null ? null : List.of(),
+                state instanceof Done ? selector.excludedIds() : null,
+                include == null ? null : new Inclusion(new long[0], List.of(), include.toMillis()),
+                selector.defaultFromMillis());
+        return new Repair(
+                id,
+                description,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                plan,
+                state,
+                retentionMillis,
+                counts);
+    }
+
+    /** Returns the counts of the selector with which the repair was created. */
+    public IdCounts getIdCounts() {
+        return droppedIds != null ? droppedIds : IdCounts.countIds(selector);
     }
 
     /** Returns the time from which the repair needs the history. A later change of the setting does not move it. */

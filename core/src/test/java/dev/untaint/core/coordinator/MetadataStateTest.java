@@ -11,6 +11,7 @@ import dev.untaint.core.coordinator.CommandResult.Conflict;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MetadataStateTest {
@@ -36,6 +37,22 @@ class MetadataStateTest {
         assertThat(state.apply(new MetadataCommand.Cancel(2, "late")))
                 .isEqualTo(new Conflict("repair 2 has committed"));
         assertThat(state.getEpoch()).isEqualTo(1);
+    }
+
+    @Test
+    void boundsTheIdsOfOpenRepairsAndDropsThoseOfCancelledOnes() {
+        Selector selector = new Selector(null, 0, 1, LongStream.range(0, 1_000).toArray(), null);
+        MetadataCommand create = new MetadataCommand.Create(selector, "", false, "", 0, 1, 1_000, 1_500);
+        assertThat(state.apply(create)).isEqualTo(new Accepted(1));
+        assertThat(state.apply(create)).isInstanceOf(Conflict.class);
+
+        state.apply(new MetadataCommand.Cancel(1, "mistake"));
+
+        assertThat(Codecs.get(MetadataSnapshot.class).encode(state.createSnapshot()))
+                .hasSizeLessThan(500);
+        assertThat(state.createSnapshot().repairs().getFirst().getIdCounts().requestIds())
+                .isEqualTo(1_000);
+        assertThat(state.apply(create)).isEqualTo(new Accepted(2));
     }
 
     @Test

@@ -9,14 +9,26 @@ import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the records of a history as JSON Lines. */
 public final class HistoryJson {
+    /** A detailed row is parsed and relayed as a whole, so it has about this many bytes at most. */
+    private static final long MAX_DETAILED_BYTES = 4 << 20;
+
+    /** Values beyond this length leave the last part of a row to the other ops. */
+    private static final int MAX_SHORT_VALUE_BYTES = 256;
+
+    private static final int OP_BYTES = 64;
+
     private final JsonGenerator json;
     private final Topology topology;
     private final boolean detailed;
+    private long rowBytes;
     private long formattedMillis = -1;
     private String formattedTime = "";
 
@@ -56,13 +68,12 @@ public final class HistoryJson {
         json.writeStringProperty("key", compensated.key());
         json.writeNumberProperty("epoch", compensated.epoch());
         json.writeArrayPropertyStart("changes");
-        for (StreamRecord.FieldChange change : compensated.changes()) {
-            json.writeStartObject().writeStringProperty("field", change.field());
-            Json.writeValue(json, "before", change.before());
-            Json.writeValue(json, "after", change.after());
+        writeElements(compensated.changes(), "omitted_changes", change -> {
+            json.writeStartObject().writeStringProperty("field", countText(change.field()));
+            writeValue("before", change.before());
+            writeValue("after", change.after());
             json.writeEndObject();
-        }
-        json.writeEndArray();
+        });
         Json.endLine(json);
     }
 
@@ -94,13 +105,50 @@ public final class HistoryJson {
             json.writeStringProperty("outcome", Json.formatConstant(step.outcome()));
         }
         json.writeArrayPropertyStart("ops");
-        for (Op op : step.ops()) {
+        writeElements(step.ops(), "omitted_ops", op -> {
             if (detailed || !(op instanceof Op.AtLeast check && check.implicit())) {
                 writeOpObject(op);
             }
+        });
+        Json.endLine(json);
+    }
+
+    /** Ends the open array. The member {@code omittedName} counts the elements for which a detailed row has no room. */
+    private <T> void writeElements(List<T> elements, String omittedName, Consumer<T> writer) {
+        rowBytes = 0;
+        int count = 0;
+        while (count < elements.size() && (!detailed || rowBytes < MAX_DETAILED_BYTES)) {
+            rowBytes += OP_BYTES;
+            writer.accept(elements.get(count++));
         }
         json.writeEndArray();
-        Json.endLine(json);
+        if (count < elements.size()) {
+            json.writeNumberProperty(omittedName, elements.size() - count);
+        }
+    }
+
+    private void writeValue(String name, Value value) {
+        if (!(value instanceof Value.Bytes(byte[] bytes)) || reserveBytes(name, bytes)) {
+            Json.writeValue(json, name, value);
+        }
+    }
+
+    /** Returns false, after it has written their count as the member {@code name}, if the row has no room for them. */
+    private boolean reserveBytes(String name, byte[] bytes) {
+        long escapedBytes = detailed ? Json.countEscapedBytes(bytes) : 0;
+        if (bytes.length > MAX_SHORT_VALUE_BYTES && detailed && rowBytes + escapedBytes > MAX_DETAILED_BYTES * 7 / 8) {
+            json.writeObjectPropertyStart(name)
+                    .writeNumberProperty("omitted_bytes", bytes.length)
+                    .writeEndObject();
+            return false;
+        }
+        rowBytes += escapedBytes;
+        return true;
+    }
+
+    private String countText(String text) {
+        rowBytes += detailed ? Json.countEscapedBytes(text.getBytes(StandardCharsets.UTF_8)) : 0;
+        return text;
     }
 
     private void writeOpObject(Op op) {
@@ -121,12 +169,15 @@ public final class HistoryJson {
                         .writeNumberProperty("value", check.threshold())
                         .writeBooleanProperty("result", check.result());
             case Op.Put put when put.after() instanceof Value.Absent -> startOp("delete", put);
-            case Op.Put put -> Json.writeValue(startOp("set", put), "value", put.after());
+            case Op.Put put -> {
+                startOp("set", put);
+                writeValue("value", put.after());
+            }
             case Op.Add add -> startOp("add", add).writeNumberProperty("delta", add.delta());
             case Op.Apply apply -> {
                 startOp("apply", apply).writeStringProperty("operation", apply.operation());
-                Json.writeValue(json, "argument", apply.argument());
-                Json.writeValue(json, "result", apply.after());
+                writeValue("argument", apply.argument());
+                writeValue("result", apply.after());
             }
             case Op.Send send ->
                 json.writeStringProperty("op", "send")
@@ -140,19 +191,19 @@ public final class HistoryJson {
 
     private void writeOpDetails(Op op) {
         if (op instanceof Op.Write write) {
-            Json.writeValue(json, "before", write.before());
+            writeValue("before", write.before());
         } else if (op instanceof Op.AtLeast check && check.implicit()) {
             json.writeBooleanProperty("implicit", true);
         } else if (op instanceof Op.Send send) {
             json.writeStringProperty("service", send.service())
-                    .writeStringProperty("key", send.key())
+                    .writeStringProperty("key", countText(send.key()))
                     .writeStringProperty("handler", send.handler());
-        } else if (op instanceof Op.Emit emit) {
+        } else if (op instanceof Op.Emit emit && reserveBytes("payload", emit.payload())) {
             json.writePOJOProperty("payload", Json.parseDocument(emit.payload()));
         }
     }
 
     private JsonGenerator startOp(String name, Op.FieldOp op) {
-        return json.writeStringProperty("op", name).writeStringProperty("field", op.field());
+        return json.writeStringProperty("op", name).writeStringProperty("field", countText(op.field()));
     }
 }

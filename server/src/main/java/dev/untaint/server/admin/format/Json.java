@@ -32,34 +32,49 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON conventions of the admin API. */
 public final class Json {
-    /** An unknown member is an error, because a misspelt member of a selector would select too much. */
-    public static final JsonMapper MAPPER = JsonMapper.builder(
-                    JsonFactory.builder().rootValueSeparator("").build())
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-            .addModule(StrictNumbers.createModule())
-            .disable(
-                    StreamWriteFeature.AUTO_CLOSE_TARGET,
-                    StreamWriteFeature.AUTO_CLOSE_CONTENT,
-                    StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
-            .build();
+    /** Reads and writes the nodes' own rows. A number of a document can have more digits when it is written again. */
+    public static final JsonMapper MAPPER = createMapper(createRowFactory(
+            StreamReadConstraints.builder().maxNumberLength(2 * StreamReadConstraints.DEFAULT_MAX_NUM_LEN)));
 
     public static final String LINES_TYPE = "application/jsonl";
 
     private static final int MAX_DOCUMENT_DEPTH = 100;
+
+    /** A token takes about 50 bytes in a tree, which no memory budget counts. */
+    private static final int MAX_DOCUMENT_TOKENS = 250_000;
+
+    private static final int ESCAPE_BYTES = 6;
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-    private static final JsonMapper DOCUMENT_MAPPER = JsonMapper.builder(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(MAX_DOCUMENT_DEPTH)
-                            .build())
-                    .build())
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .build();
+    private static final JsonMapper BODY_MAPPER = createMapper(new JsonFactory());
+    private static final JsonMapper DOCUMENT_MAPPER = createMapper(createRowFactory(
+            StreamReadConstraints.builder().maxNestingDepth(MAX_DOCUMENT_DEPTH).maxTokenCount(MAX_DOCUMENT_TOKENS)));
 
     private Json() {}
+
+    /** An unknown member is an error, because a misspelt member of a selector would select too much. */
+    private static JsonMapper createMapper(JsonFactory factory) {
+        return JsonMapper.builder(factory)
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+                .addModule(StrictNumbers.createModule())
+                .disable(
+                        StreamWriteFeature.AUTO_CLOSE_TARGET,
+                        StreamWriteFeature.AUTO_CLOSE_CONTENT,
+                        StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
+                .build();
+    }
+
+    /** The table of names would retain clients' member names, and each parser would copy it. */
+    private static JsonFactory createRowFactory(StreamReadConstraints.Builder limits) {
+        return JsonFactory.builder()
+                .rootValueSeparator("")
+                .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                .streamReadConstraints(limits.build())
+                .build();
+    }
 
     public static void respond(Context context, Object body) {
         context.contentType(ContentType.APPLICATION_JSON).result(MAPPER.writeValueAsBytes(body));
@@ -95,7 +110,8 @@ public final class Json {
 
     /** Reads a call's body, and refuses one that is empty or null, or whose text would change when it is stored. */
     public static <T> T readBody(Context context, Class<T> type) {
-        try (JsonParser parser = MAPPER.reader()
+        try (JsonParser parser = BODY_MAPPER
+                .reader()
                 .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .createParser(context.bodyAsBytes())) {
             CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
@@ -105,7 +121,7 @@ public final class Json {
                 }
             }
         }
-        T body = MAPPER.readValue(context.bodyAsBytes(), type);
+        T body = BODY_MAPPER.readValue(context.bodyAsBytes(), type);
         if (body == null) {
             throw ApiException.createInvalid("the body must be a JSON object");
         }
@@ -136,14 +152,8 @@ public final class Json {
             case Value.Absent _ -> NODES.nullNode();
             case Value.Int(long number) -> NODES.numberNode(number);
             case Value.Bytes(byte[] bytes) -> {
-                try {
-                    yield NODES.stringNode(StandardCharsets.UTF_8
-                            .newDecoder()
-                            .decode(ByteBuffer.wrap(bytes))
-                            .toString());
-                } catch (CharacterCodingException _) {
-                    yield createObject().put("base64", Base64.getEncoder().encodeToString(bytes));
-                }
+                String text = decodeUtf8(bytes);
+                yield text == null ? createBase64(bytes) : NODES.stringNode(text);
             }
         };
     }
@@ -152,12 +162,43 @@ public final class Json {
         json.writePOJOProperty(name, toNode(value));
     }
 
-    /** Parses an input or a payload. One that is malformed or too deep to embed in a row is returned as its text. */
+    /**
+     * Parses an input or a payload. One that is malformed, or too deep or large to embed in a row, is returned as its
+     * text, or in base64 if escapes would more than double it.
+     */
     public static JsonNode parseDocument(byte[] document) {
+        String text = decodeUtf8(document);
+        if (text == null) {
+            return createBase64(document);
+        }
         try {
-            return document.length == 0 ? NODES.nullNode() : DOCUMENT_MAPPER.readValue(document, JsonNode.class);
+            return text.isEmpty() ? NODES.nullNode() : DOCUMENT_MAPPER.readValue(text, JsonNode.class);
         } catch (JacksonException | NumberFormatException _) {
-            return toNode(new Value.Bytes(document));
+            return countEscapedBytes(document) > 2L * document.length ? createBase64(document) : NODES.stringNode(text);
+        }
+    }
+
+    /** Returns about the size of {@code bytes} as a JSON string. */
+    static long countEscapedBytes(byte[] bytes) {
+        long count = 0;
+        for (byte value : bytes) {
+            count += value >= 0 && value < ' ' && value != '\n' && value != '\t' ? ESCAPE_BYTES : 1;
+        }
+        return count;
+    }
+
+    private static JsonNode createBase64(byte[] bytes) {
+        return createObject().put("base64", Base64.getEncoder().encodeToString(bytes));
+    }
+
+    private static @Nullable String decodeUtf8(byte[] bytes) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            return null;
         }
     }
 }

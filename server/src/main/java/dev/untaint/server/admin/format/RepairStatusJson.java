@@ -4,8 +4,7 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.repair.Inclusion;
+import dev.untaint.core.repair.IdCounts;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.SelectorResolver;
 import java.time.Duration;
@@ -31,7 +30,7 @@ public final class RepairStatusJson {
                 .put("swept_fields", status.sweptFields())
                 .put("effects", status.counts().effects())
                 .put("created_at", Json.formatTime(repair.createdMillis()));
-        json.set("selector", describeSelector(repair.selector(), repair.criteria()));
+        json.set("selector", describeSelector(repair.selector(), repair.getIdCounts(), repair.criteria()));
         json.putNull("max_tainted_requests").putNull("planned_requests");
         Repair.Plan plan = repair.plan();
         if (plan != null) {
@@ -96,22 +95,14 @@ public final class RepairStatusJson {
                 .putPOJO("blocked_on", blockedOn);
     }
 
-    public static ObjectNode describeSelector(Selector selector, String criteria) {
-        long[] requestIds = selector.requestIds();
-        List<TraceId> traceIds = selector.traceIds();
-        Inclusion include = selector.include();
+    public static ObjectNode describeSelector(Selector selector, IdCounts counts, String criteria) {
         return Json.createObject()
                 .put("principal", selector.principal())
                 .put("from", selector.fromMillis() == 0 ? null : Json.formatTime(selector.fromMillis()))
                 .put("to", Json.formatTime(selector.toMillis()))
-                .put("request_id_count", requestIds == null ? null : (Integer) requestIds.length)
-                .put("trace_id_count", traceIds == null ? null : (Integer) traceIds.size())
-                .put(
-                        "included_id_count",
-                        include == null
-                                ? null
-                                : (Integer) (include.requestIds().length
-                                        + include.traceIds().size()))
+                .put("request_id_count", selector.requestIds() == null ? null : (Integer) counts.requestIds())
+                .put("trace_id_count", selector.traceIds() == null ? null : (Integer) counts.traceIds())
+                .put("included_id_count", selector.include() == null ? null : (Integer) counts.includedIds())
                 .put("criteria", criteria.isEmpty() ? null : criteria);
     }
 }

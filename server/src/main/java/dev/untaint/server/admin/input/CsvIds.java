@@ -3,6 +3,7 @@ package dev.untaint.server.admin.input;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +61,11 @@ final class CsvIds {
                 || (header.kind != null && IdKind.findByName(cell) == header.kind)) {
             return;
         }
+        if (IntStream.range(0, row.size())
+                .anyMatch(column -> column != header.column && containsRows(row.get(column), header))) {
+            throw new IllegalArgumentException("line " + lineNumber + " ends a quoted cell that has several lines with"
+                    + " ids. If the file has no quoting, remove its double quotes");
+        }
         if (row.stream().skip(header.columnCount).anyMatch(extra -> !extra.isBlank())) {
             throw new IllegalArgumentException("line " + lineNumber
                     + (header.kind == null
@@ -67,6 +73,16 @@ final class CsvIds {
                             : " has more columns than the header"));
         }
         ids.addId(cell, header.kind, lineNumber);
+    }
+
+    /** In a file without quoting, a cell that starts with a double quote takes in the following rows. */
+    private static boolean containsRows(String cell, Header header) {
+        return cell.lines().count() > 1
+                && cell.lines()
+                        .flatMap(line -> Arrays.stream(line.split(Pattern.quote(String.valueOf(header.delimiter)))))
+                        .anyMatch(text -> IdCollector.findKind(
+                                        IdCollector.normalizeCell(text).toLowerCase(Locale.ROOT))
+                                != null);
     }
 
     /** Finds the first line that names a column of ids. The lines above it are titles, unless one has an id. */

@@ -6,6 +6,7 @@ import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.IdCounts;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.Resolution;
 import dev.untaint.core.selection.SelectorResolver;
@@ -37,6 +38,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The calls that create, change and show repairs. The coordinator answers them. */
 public final class RepairEndpoints {
+    /** An id is in the metadata state, its snapshots, the directives and a tracer. */
+    private static final int HEAP_BYTES_PER_OPEN_ID = 512;
+
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1024;
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1_500);
     private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(2);
@@ -140,8 +144,8 @@ public final class RepairEndpoints {
                 UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
         Selector selector = createResolver(terms, nowMillis).createSelector(terms.toSelection(nowMillis));
         String criteria = terms.describeCriteria();
-        ObjectNode details =
-                RepairStatusJson.describeSelector(selector, criteria).put("apply", request.apply);
+        ObjectNode details = RepairStatusJson.describeSelector(selector, IdCounts.countIds(selector), criteria)
+                .put("apply", request.apply);
         long id = local.submit(
                 context,
                 "repair.create",
@@ -154,7 +158,8 @@ public final class RepairEndpoints {
                         key,
                         digest,
                         nowMillis,
-                        services.replicas().getContext().retentionMillis()));
+                        services.replicas().getContext().retentionMillis(),
+                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OPEN_ID));
         Json.respond(context, Map.of("id", Long.toString(id)));
     }
 

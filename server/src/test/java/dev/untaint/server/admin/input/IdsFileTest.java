@@ -58,6 +58,8 @@ class IdsFileTest {
                         Map.entry("note,request_id\na,b,R1\n", "line 2 has more columns"),
                         Map.entry("x,R1\nnote,request_id\ny,R2\n", "line 1 has several columns"),
                         Map.entry("request_id\nT1\n", "which is a trace id"),
+                        Map.entry("request_id\tagent\nR1\t\"a\nR2\tb\"\n", "line 3 ends a quoted cell"),
+                        Map.entry("agent | request_id\n\"a | R1\nb\" | R2\n", "line 3 ends a quoted cell"),
                         Map.entry("PK\0\0", "not text"),
                         Map.entry("request_id\n\"R1\n", "EOF reached"),
                         Map.entry("R1\n" + "x".repeat(11 << 20), "a row exceeds the limit"),

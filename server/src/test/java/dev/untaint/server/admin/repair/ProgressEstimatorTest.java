@@ -20,7 +20,7 @@ class ProgressEstimatorTest {
 
     private static RepairStatus createSweep(long sweptFields) {
         Repair repair = new Repair(
-                1, new Selector("attacker", 0, 1, null, null), "", "", 0, 0, null, new Repair.Queued(1, 1), 0);
+                1, new Selector("attacker", 0, 1, null, null), "", "", 0, 0, null, new Repair.Queued(1, 1), 0, null);
         return new RepairStatus(repair, RepairStatus.Phase.APPLYING, List.of(), TraceCounts.ZERO, 1_000, sweptFields);
     }
 }
