@@ -15,6 +15,13 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
     /** The largest command that {@link #propose} accepts. */
     int MAX_COMMAND_BYTES = 40 << 20;
 
+    /** Returns the saved {@link CheckpointedStateMachine#getLastUseMillis} of a replica's directory, or 0. */
+    static long readLastUseMillis(Path directory) throws IOException {
+        LineageFile file = new LineageFile(directory);
+        file.load();
+        return file.get().lastUseMillis();
+    }
+
     /**
      * Binds the replica's port and returns. The replica joins its group and calls {@code factory} in the background.
      *

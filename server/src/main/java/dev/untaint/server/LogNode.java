@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A running log node or spare. It may be killed at any time: all that it has acknowledged is in the replicated logs.
  *
- * <p>The replacements decide its {@link Role}, which only advances.
+ * <p>The replacements decide its {@link Role}, which starts again if one of them turns out to be of another cluster.
  */
 public final class LogNode implements AutoCloseable {
     /** Begins the reason for which a replaced node is not ready. */
@@ -108,6 +108,10 @@ public final class LogNode implements AutoCloseable {
     private void followTable() throws IOException {
         ReplacementTable table = monitor.getTable();
         ClusterFile cluster = monitor.getClusterFile(table);
+        if (!table.replacements().containsAll(appliedTable.replacements())) {
+            LOG.warn("The replacements {} include some of another cluster; continuing with {}", appliedTable, table);
+            stopRole();
+        }
         String successor = Spares.findSuccessor(config, table);
         if (successor != null) {
             if (role != Role.REPLACED) {
@@ -116,7 +120,7 @@ public final class LogNode implements AutoCloseable {
             }
         } else if (cluster.getNode(config.name()) instanceof LogNodeConfig replica) {
             if (replicas == null) {
-                if (config instanceof LogNodeConfig || monitor.isConfirmedByPeer(config.name(), table)) {
+                if (config instanceof LogNodeConfig || monitor.isOwnReplacementConfirmed()) {
                     startReplicaRole(replica, table);
                 } else if (role != Role.UNCONFIRMED) {
                     LOG.info("Waiting for a peer to confirm that {} has replaced a log node", config.name());
@@ -129,6 +133,11 @@ public final class LogNode implements AutoCloseable {
             startIdleRole(Role.SPARE, cluster, "");
         }
         appliedTable = table;
+        NodeReplicas running = replicas;
+        ReplacementTable provenTable = monitor.findProvenTable();
+        if (running != null && provenTable != null) {
+            running.announceReplacements(provenTable);
+        }
     }
 
     private void startIdleRole(Role next, ClusterFile cluster, String unreadyReason) {

@@ -1,5 +1,6 @@
 package dev.untaint.testkit;
 
+import dev.untaint.core.cluster.NodeIds;
 import static dev.untaint.testkit.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,6 +100,34 @@ class ReplicaReplacementTest {
             }
             waitForPage(nodes, "log-spare-0", "/health/ready", "earlier cluster");
             assertThat(tableFile.readTable()).isEqualTo(staleTable);
+        }
+    }
+
+    @Test
+    void replacementsOfAnEarlierClusterEvictNoRunningNode() throws Exception {
+        ClusterSpec.Builder spec =
+                ProcessCluster.createRestartSpec().logSpareCount(2).settings(ClusterSpec.DEVELOPMENT_TLS_SETTINGS);
+        try (ProcessCluster cluster = new ProcessCluster(directory, spec)) {
+            LocalCluster nodes = cluster.getNodes();
+            ReplacementTable staleTable = ReplacementTable.EMPTY
+                    .withReplacement(new Replacement(NodeIds.ofLogNode(0, 1), 1, "log-spare-0"))
+                    .withReplacement(new Replacement(NodeIds.ofLogNode(0, 2), 1, "log-spare-1"));
+            nodes.up(node -> !node.name().startsWith("log-spare"));
+            cluster.runCommand("user", KEY, Op.set("note", "honest"));
+            nodes.kill("log-0-0");
+
+            for (String nodeName : List.of("log-0-0", "log-spare-0", "log-spare-1")) {
+                new ReplacementFile(Files.createDirectories(cluster.getDataDirectory(nodeName))).writeTable(staleTable);
+                nodes.startNode(nodeName);
+            }
+
+            waitForPage(nodes, "log-spare-1", "/health/ready", "earlier cluster");
+            for (String nodeName : List.of("log-0-0", "log-0-1", "log-0-2")) {
+                waitForPage(nodes, nodeName, "/health/ready", "\"ready\"");
+                assertThat(new ReplacementFile(cluster.getDataDirectory(nodeName)).readTable())
+                        .isEqualTo(ReplacementTable.EMPTY);
+            }
+            assertThat(cluster.readFields("s0", KEY)).containsEntry("note", Value.of("honest"));
         }
     }
 

@@ -62,10 +62,6 @@ public final class NodeDirectory {
         }
     }
 
-    boolean hasSpares() {
-        return !clusterFile.get().getSpareNodes().isEmpty();
-    }
-
     /** Returns the names that {@code nodeId} may have. A spare may be a log node before this node knows of it. */
     List<String> listPossibleNames(int nodeId) {
         return Stream.concat(

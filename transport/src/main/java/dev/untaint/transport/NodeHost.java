@@ -45,9 +45,14 @@ public final class NodeHost implements AutoCloseable {
         return transport.getDirectory().getClusterFile();
     }
 
-    /** Is for a log node that {@code table} does not replace. It passes the table on to the services' processes. */
+    /** Is for a log node that {@code table} does not replace. */
     public void applyReplacements(ReplacementTable table) {
-        transport.applyReplacements(table);
+        getDirectory().addReplacements(table);
+    }
+
+    /** Passes {@code table} on to the services' processes, which never forget a replacement. */
+    public void announceReplacements(ReplacementTable table) {
+        transport.announceReplacements(table);
     }
 
     /** Returns the current file without any replacements. */

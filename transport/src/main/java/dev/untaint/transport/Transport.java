@@ -60,6 +60,7 @@ public final class Transport implements Network, AutoCloseable {
     private final InboundRings inboundRings = new InboundRings();
     private ByteWriter encoder = new ByteWriter();
     private long handshakeCount;
+    private @Nullable ReplacementTable announcedTable;
     private @Nullable TransportSecurity security;
     private volatile @Nullable Running running;
 
@@ -154,15 +155,19 @@ public final class Transport implements Network, AutoCloseable {
         stopped.servers().forEach(server -> server.close().syncUninterruptibly());
     }
 
-    /** Applies {@code table} on a log node, and sends it to the connected processes. Any thread may call. */
-    void applyReplacements(ReplacementTable table) {
-        directory.addReplacements(table);
-        loop.execute(() -> peers.values().stream().filter(Peer::isOpen).forEach(this::sendReplacements));
+    /** Has a log node send {@code table} to the processes that are connected now or later. Any thread may call. */
+    void announceReplacements(ReplacementTable table) {
+        loop.execute(() -> {
+            if (!table.equals(announcedTable)) {
+                announcedTable = table;
+                peers.values().stream().filter(Peer::isOpen).forEach(this::sendReplacements);
+            }
+        });
     }
 
     void sendReplacements(Peer peer) {
-        if (NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(peer.getNodeId()) && directory.hasSpares()) {
-            send(peer.getNodeId(), new ReplacementMessage(directory.getReplacements()));
+        if (announcedTable != null && !NodeIds.isLogNode(peer.getNodeId())) {
+            send(peer.getNodeId(), new ReplacementMessage(announcedTable));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.untaint.core.replacement;
 
+import java.util.function.Predicate;
 import dev.untaint.core.cluster.NodeIds;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All replacements so far, in order of node id and generation. The metadata group decides them. The set only grows, so
+ * All replacements so far, in order of node id and generation. The metadata group decides them. Its set only grows, so
  * nodes pass it on in any order, which lets them find the metadata group itself.
  */
 public record ReplacementTable(List<Replacement> replacements) {
@@ -21,6 +22,14 @@ public record ReplacementTable(List<Replacement> replacements) {
                         .thenComparingInt(Replacement::generation)
                         .thenComparing(Replacement::spareName))
                 .toList());
+    }
+
+    public ReplacementTable filter(Predicate<Replacement> condition) {
+        return new ReplacementTable(replacements.stream().filter(condition).toList());
+    }
+
+    public boolean contains(Replacement replacement) {
+        return replacements.contains(replacement);
     }
 
     public ReplacementTable withReplacement(Replacement replacement) {

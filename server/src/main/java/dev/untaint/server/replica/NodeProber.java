@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.core.replacement.DiskReport;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.ClusterTls;
@@ -68,7 +69,7 @@ final class NodeProber implements AutoCloseable {
 
     /** A node that refuses the probe, or whose certificate is invalid, is reachable and not ready. */
     private @Nullable NodeReport probeNode(NodeConfig node) {
-        NodeReport unready = new NodeReport(clusterId, node.name(), false, List.of(), ReplacementTable.EMPTY);
+        NodeReport unready = new NodeReport(clusterId, node.name(), false, List.of(), ReplacementTable.EMPTY, DiskReport.EMPTY);
         try {
             HttpResponse<byte[]> response = http.send(
                     HttpRequest.newBuilder(node.getBaseUrl().resolve(ReplacementMonitor.REPORT_PATH))

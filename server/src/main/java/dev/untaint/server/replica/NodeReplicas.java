@@ -107,11 +107,23 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return machine == null ? initialTopology : machine.machine.getTopology();
     }
 
+    /** It also names the replica's directory. */
+    static String getGroupName(int group) {
+        return "log-" + group;
+    }
+
+    /** Returns false if this node has no replica of that log. See {@link RaftReplica#hasBeenCurrent}. */
+    boolean isCurrent(int logId) {
+        return logId == LogIds.METADATA
+                ? config.runsMetadataGroup() && replicas.getLast().log.hasBeenCurrent()
+                : replicas.getFirst().log.hasBeenCurrent();
+    }
+
     public void start() throws IOException {
         TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
         host.start(this);
         startReplica(
-                "log-" + config.group(),
+                getGroupName(config.group()),
                 LogNodeConfig::replicationPort,
                 NodeIds.getPreferredLeader(config.group()),
                 ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES,
@@ -205,6 +217,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     public void applyReplacements(ReplacementTable table) {
         host.applyReplacements(table);
         host.getLoop().execute(this::followClusterFile);
+    }
+
+    /** Any thread may call. */
+    public void announceReplacements(ReplacementTable table) {
+        host.announceReplacements(table);
     }
 
     private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {

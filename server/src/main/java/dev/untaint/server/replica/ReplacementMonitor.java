@@ -1,5 +1,10 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.replication.RaftReplica;
+import dev.untaint.core.replacement.ReplacementVerifier;
+import dev.untaint.core.replacement.DiskReport;
+import dev.untaint.core.loss.LogIds;
+import java.util.HashMap;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ClusterFileWatcher;
 import dev.untaint.config.LogNodeConfig;
@@ -30,8 +35,7 @@ import org.slf4j.LoggerFactory;
  * metadata group, and merges their tables. The metadata group's leader probes all nodes, and proposes the replacements.
  * A table takes effect only once it is fsynced. One thread at a time runs rounds, and any may read.
  *
- * <p>A spare's disk may be from an earlier cluster. So the table of a spare that is unused according to this node is
- * merged only if a majority of that spare's group reports its replacement.
+ * <p>Any node's disk may be from an earlier cluster, so a {@link ReplacementVerifier} decides what is merged or dropped.
  */
 public final class ReplacementMonitor implements AutoCloseable {
     public static final String REPORT_PATH = "/health/replica";
@@ -39,16 +43,19 @@ public final class ReplacementMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplacementMonitor.class);
     private static final long OWNER_TIMEOUT_MILLIS = 5_000;
 
+    private final NodeConfig config;
     private final String nodeName;
+    private final ReplacementVerifier verifier = new ReplacementVerifier();
     private final ReplacementFile tableFile;
     private final ClusterFileWatcher watcher;
     private @Nullable NodeProber prober;
     private ReplacementPlanner planner = new ReplacementPlanner();
-    private Map<String, NodeReport> lastReports = Map.of();
+    private volatile DiskReport disk = DiskReport.EMPTY;
     private volatile ReplacementTable table;
     private volatile List<String> unreachableNames = List.of();
 
     public ReplacementMonitor(Path clusterFile, NodeConfig node) throws IOException {
+        config = node;
         nodeName = node.name();
         tableFile = new ReplacementFile(node.dataDirectory());
         table = tableFile.readTable();
@@ -66,7 +73,7 @@ public final class ReplacementMonitor implements AutoCloseable {
 
     /** {@code isReady} refers to the role that the node has under {@code appliedTable}. */
     public NodeReport createReport(boolean isReady, ReplacementTable appliedTable) {
-        return new NodeReport(watcher.getCurrent().clusterId(), nodeName, isReady, unreachableNames, appliedTable);
+        return new NodeReport(watcher.getCurrent().clusterId(), nodeName, isReady, unreachableNames, appliedTable, disk);
     }
 
     /** Does nothing in a cluster without spares. {@code replicas} is null unless the node runs any. */
@@ -77,7 +84,10 @@ public final class ReplacementMonitor implements AutoCloseable {
         if (prober == null) {
             prober = new NodeProber(watcher.getCurrent());
         }
-        mergeTable(callCoordinator(replicas, Coordinator::getReplacements, ReplacementTable.EMPTY));
+        ReplacementTable decidedTable = replicas != null && replicas.isCurrent(LogIds.METADATA)
+                ? callCoordinator(replicas, Coordinator::getReplacements, ReplacementTable.EMPTY)
+                : ReplacementTable.EMPTY;
+        saveTable(table.merge(decidedTable));
         boolean isLeader = callCoordinator(replicas, Coordinator::isLeader, false);
         ReplacementTable probedTable = table;
         ClusterFile cluster = getClusterFile(probedTable);
@@ -86,11 +96,7 @@ public final class ReplacementMonitor implements AutoCloseable {
         unreachableNames = targets.keySet().stream()
                 .filter(name -> !reports.containsKey(name))
                 .toList();
-        lastReports = reports;
-        mergeTable(reports.values().stream()
-                .filter(report -> isTrusted(report, cluster))
-                .map(NodeReport::table)
-                .reduce(table, ReplacementTable::merge));
+        verifyTable(replicas, decidedTable, reports);
         if (isLeader) {
             var round = new ReplacementPlanner.Round(
                     probedTable,
@@ -103,18 +109,16 @@ public final class ReplacementMonitor implements AutoCloseable {
         }
     }
 
-    /**
-     * Returns whether, in the last round, another replica of its group reported the replacement that {@code spareName}
-     * has in {@code claimedTable}. Only the thread that runs rounds may call.
-     */
-    public boolean isConfirmedByPeer(String spareName, ReplacementTable claimedTable) {
-        Replacement replacement = claimedTable.findBySpare(spareName);
-        return replacement != null
-                && getClusterFile(claimedTable).getLogNodes(NodeIds.getGroup(replacement.nodeId())).stream()
-                        .filter(peer -> !peer.name().equals(spareName))
-                        .map(peer -> lastReports.get(peer.name()))
-                        .anyMatch(report ->
-                                report != null && report.table().replacements().contains(replacement));
+    /** Returns whether this node is a spare with a confirmed replacement. Only the thread that runs rounds may call. */
+    public boolean isOwnReplacementConfirmed() {
+        Replacement replacement = table.findBySpare(nodeName);
+        return replacement != null && verifier.isConfirmed(replacement);
+    }
+
+    /** Returns the replacements that services' processes may rely on, or null while this node cannot tell. */
+    public @Nullable ReplacementTable findProvenTable() {
+        DiskReport current = disk;
+        return current.isCurrent() ? current.provenTable() : null;
     }
 
     @Override
@@ -125,9 +129,28 @@ public final class ReplacementMonitor implements AutoCloseable {
         }
     }
 
-    private boolean isTrusted(NodeReport report, ClusterFile cluster) {
-        return cluster.getSpareNodes().stream().noneMatch(spare -> spare.name().equals(report.name()))
-                || isConfirmedByPeer(report.name(), report.table());
+    private void verifyTable(
+            @Nullable NodeReplicas replicas, ReplacementTable decidedTable, Map<String, NodeReport> reports)
+            throws IOException {
+        Replacement ownReplacement = table.findBySpare(nodeName);
+        int group = config instanceof LogNodeConfig logNode
+                ? logNode.group()
+                : ownReplacement == null ? DiskReport.NO_GROUP : NodeIds.getGroup(ownReplacement.nodeId());
+        boolean isCurrent = replicas != null && replicas.isCurrent(group);
+        long lastUseMillis =
+                RaftReplica.readLastUseMillis(config.dataDirectory().resolve(NodeReplicas.getGroupName(group)));
+        var own = new NodeReport(
+                watcher.getCurrent().clusterId(),
+                nodeName,
+                false,
+                unreachableNames,
+                table,
+                new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable()));
+        // In the first round, this node does not listen yet.
+        Map<String, NodeReport> allReports = new HashMap<>(reports);
+        allReports.put(nodeName, own);
+        saveTable(verifier.updateTable(decidedTable, own, allReports.values()));
+        disk = new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable());
     }
 
     private Map<String, NodeConfig> selectTargets(ClusterFile cluster, boolean isLeader) {
@@ -140,14 +163,17 @@ public final class ReplacementMonitor implements AutoCloseable {
         (isLeader ? cluster.getLogNodes() : cluster.getLogNodes(group)).forEach(node -> targets.put(node.name(), node));
         cluster.getLogNodes(NodeIds.METADATA_GROUP).forEach(node -> targets.put(node.name(), node));
         watcher.getCurrent().getSpareNodes().forEach(node -> targets.put(node.name(), node));
+        // The nodes that an unproven replacement has replaced may refute it.
+        table.filter(saved -> !verifier.getProvenTable().contains(saved)).replacements().stream()
+                .flatMap(saved -> watcher.getCurrent().getLogNodes(NodeIds.getGroup(saved.nodeId())).stream())
+                .forEach(node -> targets.put(node.name(), node));
         return targets;
     }
 
-    private void mergeTable(ReplacementTable other) throws IOException {
-        ReplacementTable merged = table.merge(other);
-        if (!merged.equals(table)) {
-            tableFile.writeTable(merged);
-            table = merged;
+    private void saveTable(ReplacementTable next) throws IOException {
+        if (!next.equals(table)) {
+            tableFile.writeTable(next);
+            table = next;
         }
     }
 
