@@ -93,7 +93,11 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         }
         if (context != null) {
             var target = new CallTarget(service, request.key(), request.handler(), queryHandler, request.body());
-            tickets.join(context, target, output -> respond.accept(toCallResponse(output, Ids.NONE, 0, false)));
+            tickets.join(context, target, output -> {
+                runningCallCount--;
+                respond.accept(toCallResponse(output, Ids.NONE, 0, false));
+            });
+            runningCallCount++;
             return;
         }
         runningCallCount++;

@@ -1,7 +1,9 @@
 package dev.untaint.runtime;
 
 import dev.untaint.api.Application;
+import dev.untaint.api.ErrorCode;
 import dev.untaint.api.Service;
+import dev.untaint.api.UntaintException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.JoinedNodeConfig;
@@ -28,9 +30,12 @@ import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.NodeHost;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,18 +48,24 @@ public final class ShardServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardServer.class);
     private static final int BACKGROUND_THREADS = 2;
     private static final int FEED_HEAP_DIVISOR = 4;
-    private static final long DRAIN_TIMEOUT_SECONDS = Shard.MAX_DRAIN_MILLIS / 1_000 + 20;
+    private static final long DRAIN_TIMEOUT_SECONDS =
+            (ShardHost.MAX_HANDOVER_MILLIS + Shard.MAX_DRAIN_MILLIS) / 1_000 + 10;
 
-    private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration FORWARDING_TIMEOUT = Duration.ofMillis(Shard.MAX_DRAIN_MILLIS);
+    private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final NodeHost host;
     private final ShardAdapter adapter;
     private final StoreDirectory stores;
+    private final Set<CompletableFuture<CallResponse>> pendingResponses = ConcurrentHashMap.newKeySet();
     private @Nullable HttpServer httpServer;
 
     private @Nullable Thread fileFollower;
     private boolean closed;
+
+    /** The event loop answers no further call. */
+    private volatile boolean stopped;
 
     private ShardServer(Path clusterFile, ServiceProcessConfig node, boolean httpCallsEnabled) {
         host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
@@ -95,9 +106,22 @@ public final class ShardServer implements AutoCloseable {
     /** Runs a call for an {@link EmbeddedShard}. */
     CompletableFuture<CallResponse> submit(CallRequest request, @Nullable String context, boolean queryHandler) {
         CompletableFuture<CallResponse> response = new CompletableFuture<>();
-        return CompletableFuture.runAsync(
-                        () -> adapter.call(request, context, queryHandler, response::complete), host.getLoop())
-                .thenCompose(_ -> response);
+        pendingResponses.add(response);
+        var _ = response.whenComplete((_, _) -> pendingResponses.remove(response));
+        var _ = CompletableFuture.completedFuture(request)
+                .thenAcceptAsync(_ -> adapter.call(request, context, queryHandler, response::complete), host.getLoop())
+                .exceptionally(error -> {
+                    response.completeExceptionally(error);
+                    return null;
+                });
+        if (stopped) {
+            failResponse(response);
+        }
+        return response;
+    }
+
+    private static void failResponse(CompletableFuture<CallResponse> response) {
+        response.completeExceptionally(new UntaintException(ErrorCode.OUTCOME_UNKNOWN, "the shard was closed"));
     }
 
     /** Returns whether the process serves a shard, or stands by for its own. */
@@ -125,6 +149,8 @@ public final class ShardServer implements AutoCloseable {
         if (httpServer != null) {
             httpServer.close();
         }
+        stopped = true;
+        pendingResponses.forEach(ShardServer::failResponse);
         host.close();
         stores.close();
     }
@@ -134,9 +160,13 @@ public final class ShardServer implements AutoCloseable {
         if (http != null) {
             http.stopAccepting();
         }
-        long deadlineNanos = System.nanoTime() + FORWARDING_TIMEOUT.toNanos();
-        while (host.getLoop().call(() -> adapter.hasRunningCalls() || (http != null && http.hasActiveClients()))
-                && System.nanoTime() < deadlineNanos) {
+        waitWhile(adapter::hasRunningCalls, FORWARDING_TIMEOUT);
+        waitWhile(() -> http != null && http.hasActiveClients(), CLIENT_TIMEOUT);
+    }
+
+    private void waitWhile(BooleanSupplier condition, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (host.getLoop().call(condition::getAsBoolean) && System.nanoTime() < deadlineNanos) {
             LockSupport.parkNanos(FORWARDING_POLL_INTERVAL.toNanos());
         }
     }

@@ -8,16 +8,25 @@ import static org.awaitility.Awaitility.await;
 import dev.untaint.api.Application;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
+import dev.untaint.api.ErrorCode;
 import dev.untaint.api.Field;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
+import dev.untaint.api.UntaintException;
+import dev.untaint.client.ApiException;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.Selector;
+import dev.untaint.client.ServiceClient;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.runtime.Caller;
 import dev.untaint.runtime.EmbeddedShard;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -26,8 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,6 +56,12 @@ class ResumedRequestsTest {
     private static final CommandRef<Boolean, Void> SETTLE = CommandRef.of("orders", "settle", Boolean.class);
     private static final CommandRef<Void, Void> START_REVIEW = CommandRef.of("orders", "start_review", Void.class);
     private static final CommandRef<Void, Void> REVIEW = CommandRef.of("orders", "review", Void.class);
+    private static final CommandRef<Void, Long> BUY = CommandRef.of("orders", "buy", Void.class, Long.class);
+    private static final CommandRef<Void, Long> CREDIT_SLOWLY =
+            CommandRef.of("vault", "credit", Void.class, Long.class);
+    private static final CommandRef<Void, Long> DEPOSIT = CommandRef.of("orders", "deposit", Void.class, Long.class);
+    private static final AtomicBoolean IS_LEDGER_REACHABLE = new AtomicBoolean();
+    private static final CountDownLatch VAULT_STARTED = new CountDownLatch(1);
     private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("orders", "get_balance", Long.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final Map<String, Integer> HTTP_CALL_COUNTS = new ConcurrentHashMap<>();
@@ -53,6 +71,7 @@ class ResumedRequestsTest {
 
     private static TestCluster cluster;
     private static EmbeddedShard ledger;
+    private static EmbeddedShard vault;
 
     public record Receipt(long balance) {}
 
@@ -69,6 +88,13 @@ class ResumedRequestsTest {
         @Override
         public List<Service> services(Map<String, String> settings) {
             return List.of(
+                    Service.named("vault")
+                            .command(CREDIT_SLOWLY, (context, _) -> {
+                                VAULT_STARTED.countDown();
+                                context.sleep(Duration.ofSeconds(1));
+                                return 5L;
+                            })
+                            .build(),
                     Service.named("gate").query(PING, _ -> 0L).build(),
                     Service.named("ledger")
                             .command(
@@ -86,11 +112,33 @@ class ResumedRequestsTest {
                                     (context, isData) -> context.send(SETTLE, context.key(), isData, Duration.ZERO),
                                     PUBLIC)
                             .voidCommand(SETTLE, Shop::settle)
+                            .command(BUY, (context, _) -> buy(context), PUBLIC)
+                            .command(
+                                    DEPOSIT,
+                                    (context, _) -> context.callOverHttp(headers -> vault.call(
+                                                    new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER)),
+                                                    CREDIT_SLOWLY,
+                                                    "k",
+                                                    null)
+                                            .output()),
+                                    PUBLIC)
                             .voidCommand(
                                     START_REVIEW, (context, _) -> context.send(REVIEW, context.key(), null), PUBLIC)
                             .voidCommand(REVIEW, (context, _) -> review(context))
                             .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
                             .build());
+        }
+
+        private static long buy(CommandContext context) {
+            context.add(BALANCE, -3);
+            return context.callOverHttp(headers -> {
+                if (!IS_LEDGER_REACHABLE.get()) {
+                    throw new UncheckedIOException(new ConnectException("connection refused"));
+                }
+                Caller caller = new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER));
+                return Objects.requireNonNull(
+                        ledger.call(caller, CREDIT, "bought", 3L).output());
+            });
         }
 
         /** Leaves a balance of 1 before its call of "gate", and of 7 if it resumes with the same results. */
@@ -143,7 +191,8 @@ class ResumedRequestsTest {
                 ClusterSpec.builder("shop")
                         .service("orders", 1)
                         .service("ledger", 1)
-                        .service("gate", 1));
+                        .service("gate", 1)
+                        .service("vault", 2));
         cluster.getNodes().stopNode("ledger-0");
         ledger = EmbeddedShard.start(ClusterDirectory.open(directory).getClusterFilePath(), "ledger-0", new Shop());
         await().atMost(TIMEOUT).until(ledger::isReady);
@@ -217,6 +266,50 @@ class ResumedRequestsTest {
         assertThat(first.output()).isEqualTo(3);
         assertThat(ledger.call(caller, CREDIT, "embedded", 3L)).isEqualTo(first);
         assertThatThrownBy(() -> ledger.call(caller, CREDIT, "embedded", 4L)).hasMessageContaining("another body");
+    }
+
+    @Test
+    void repetitionSendsAnHttpCallAgainThatFoundItsServerDown() throws InterruptedException {
+        ServiceClient client = cluster.getServiceClient();
+        assertThatThrownBy(() -> client.callIdempotently(
+                        "di", "orders", "buyer", "buy", "null", "key-1", Duration.ofMillis(200)))
+                .isInstanceOf(ApiException.class);
+        IS_LEDGER_REACHABLE.set(true);
+
+        CallResponse response = client.callIdempotently("di", "orders", "buyer", "buy", "null", "key-1", TIMEOUT);
+
+        assertThat(response.requireSuccess().body().asLong()).isEqualTo(3);
+        assertThat(cluster.call("di", GET_BALANCE, "buyer", null)).isEqualTo(-3);
+    }
+
+    @Test
+    void contextOfAProcessThatIsNotKnownYetIsAnOutage() {
+        Caller caller = new Caller("", null, NodeIds.FIRST_JOINED_NODE + "." + new UUID(1, 1));
+
+        assertThatThrownBy(() -> ledger.call(caller, CREDIT, "unknown", 1L))
+                .isInstanceOfSatisfying(
+                        UntaintException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
+    void closeWaitsForACallWithAContext() throws Exception {
+        // The embedded process is not the key's home, so only the call itself can delay its close.
+        Topology topology = ClusterFile.read(ClusterDirectory.open(directory).getClusterFilePath())
+                .toTopology();
+        String name = "vault-"
+                + (1 - Objects.requireNonNull(topology.findOwner("vault", "k")).index());
+        cluster.getNodes().stopNode(name);
+        vault = EmbeddedShard.start(ClusterDirectory.open(directory).getClusterFilePath(), name, new Shop());
+        await().atMost(TIMEOUT).until(vault::isReady);
+        FutureTask<Long> deposit = new FutureTask<>(() -> cluster.call("ed", DEPOSIT, "depositor", null));
+        Thread.startVirtualThread(deposit);
+        VAULT_STARTED.await();
+
+        vault.close();
+
+        assertThat(deposit.get()).isEqualTo(5);
+        cluster.getNodes().startNode(name);
     }
 
     private static CallResponse pay(String body) throws InterruptedException {

@@ -5,6 +5,8 @@ import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.shard.Shard;
+import dev.untaint.core.shard.call.GracefulStop;
+import dev.untaint.core.shard.call.HandoverRule;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -12,9 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes one shard to another process without failing a call. The successor catches up first. Then the shard refuses
- * new calls, which wait at their callers, and releases its stream once the running ones have ended. If they take too
- * long, it serves again, and repeats the attempt later. It runs on the owner thread.
+ * Passes one shard to another process without failing a call. The successor catches up first, and the shard's effect
+ * attempts and exchanges over HTTP end. Then the shard refuses new calls, which wait at their callers, and releases its
+ * stream once the {@link HandoverRule} waits for no running one. If they take too long, it serves again, and repeats
+ * the attempt when they have ended. It runs on the owner thread.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -30,8 +33,20 @@ final class Handover {
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final int MAX_PAUSE_DOUBLINGS = 6;
     private static final int MAX_SUCCESSORS = 4;
-    /** A stopping process then stops the shard without a successor. */
+    /** After this long, a stopping process gives up a successor that lags, or makes its last attempt. */
     private static final long STOP_TIMEOUT_MILLIS = 10_000;
+
+    /** So that one long call does not cause the last attempt. */
+    private static final int MIN_ATTEMPTS_BEFORE_LAST = 2;
+
+    /** The calls that the last attempt holds stay below their timeout. */
+    private static final long LAST_QUIESCE_TIMEOUT_MILLIS = 8_000;
+
+    /** A stopping process waits this long for the calls that have failed an attempt. */
+    private static final long BLOCKING_CALL_TIMEOUT_MILLIS = 30_000;
+
+    private static final int MAX_EXCHANGE_TIMEOUT_DOUBLINGS = 2;
+    private static final long NOT_PAUSED = Long.MIN_VALUE;
 
     private final HostContext host;
     private final ShardInfo info;
@@ -44,6 +59,10 @@ final class Handover {
     private long servingMillis;
     private long readyUntilMillis = Long.MIN_VALUE;
     private long nextAttemptMillis = Long.MIN_VALUE;
+    private long lastReadyMillis = Long.MIN_VALUE;
+    private long pauseStartMillis = NOT_PAUSED;
+    private long failureMillis;
+    private boolean lastAttemptFailed;
 
     Handover(HostContext host, ShardInfo info, Shard shard) {
         this.host = host;
@@ -51,6 +70,7 @@ final class Handover {
         this.shard = shard;
         startMillis = host.getMonotonicMillis();
         servingMillis = startMillis;
+        failureMillis = startMillis;
     }
 
     /** Call it at each tick. Returns false once a stopping process should wait no longer. */
@@ -71,7 +91,13 @@ final class Handover {
         if (shard.isServing() || shard.isQuiescing()) {
             servingMillis = nowMillis;
         }
-        return nowMillis - startMillis < STOP_TIMEOUT_MILLIS && nowMillis - servingMillis < RESPONSE_TIMEOUT_MILLIS;
+        if (nowMillis < readyUntilMillis) {
+            lastReadyMillis = nowMillis;
+        }
+        boolean isSuccessorReady = nowMillis < lastReadyMillis + RESPONSE_TIMEOUT_MILLIS;
+        return !lastAttemptFailed
+                && nowMillis - startMillis < (isSuccessorReady ? ShardHost.MAX_HANDOVER_MILLIS : STOP_TIMEOUT_MILLIS)
+                && nowMillis - servingMillis < RESPONSE_TIMEOUT_MILLIS;
     }
 
     void onStatus(int senderNodeId, PlacementMessage.Readiness readiness) {
@@ -92,17 +118,45 @@ final class Handover {
     }
 
     void startAttemptIfReady(long nowMillis) {
-        if (nowMillis < readyUntilMillis && nowMillis >= nextAttemptMillis && shard.isServing()) {
-            int doublingCount = host.isDrained(host.self.nodeId())
-                    ? Math.clamp((long) attemptCount - SHORT_ATTEMPT_COUNT, 0, MAX_TIMEOUT_DOUBLINGS)
-                    : 0;
-            attemptCount++;
-            shard.setQuiescing(true);
-            releaseWhenIdle(nowMillis + (QUIESCE_TIMEOUT_MILLIS << doublingCount));
+        if (nowMillis >= readyUntilMillis
+                || nowMillis < nextAttemptMillis
+                || !shard.isServing()
+                || !prepareAttempt(nowMillis)) {
+            return;
         }
+        boolean last = host.stopping
+                && nowMillis - startMillis >= STOP_TIMEOUT_MILLIS
+                && attemptCount >= MIN_ATTEMPTS_BEFORE_LAST;
+        int doublingCount = host.isDrained(host.self.nodeId())
+                ? Math.clamp((long) attemptCount - SHORT_ATTEMPT_COUNT, 0, MAX_TIMEOUT_DOUBLINGS)
+                : 0;
+        attemptCount++;
+        pauseStartMillis = NOT_PAUSED;
+        shard.setQuiescing(true);
+        releaseWhenIdle(
+                nowMillis + (last ? LAST_QUIESCE_TIMEOUT_MILLIS : QUIESCE_TIMEOUT_MILLIS << doublingCount), last);
     }
 
-    private void releaseWhenIdle(long deadlineMillis) {
+    /** Returns false while the shard, which still serves, has slow work that is worth waiting for. */
+    private boolean prepareAttempt(long nowMillis) {
+        GracefulStop stop = shard.getGracefulStop();
+        long timeoutMillis = HandoverRule.REPEATABLE_WORK_TIMEOUT_MILLIS;
+        boolean leavesClientCommands = nowMillis - startMillis >= timeoutMillis;
+        if (stop.hasBlockingCalls(leavesClientCommands)) {
+            if (host.stopping && nowMillis - failureMillis >= BLOCKING_CALL_TIMEOUT_MILLIS) {
+                stop.abortBlockingCalls();
+            }
+            return false;
+        }
+        pauseStartMillis = pauseStartMillis == NOT_PAUSED ? nowMillis : pauseStartMillis;
+        stop.pauseSlowWork(leavesClientCommands);
+        long pausedMillis = nowMillis - pauseStartMillis;
+        return (pausedMillis >= timeoutMillis || !stop.hasEffectAttempts())
+                && (pausedMillis >= timeoutMillis << Math.min(attemptCount, MAX_EXCHANGE_TIMEOUT_DOUBLINGS)
+                        || !stop.hasOpenExchanges());
+    }
+
+    private void releaseWhenIdle(long deadlineMillis, boolean last) {
         long now = host.getMonotonicMillis();
         if (!shard.isQuiescing()) {
             return;
@@ -115,9 +169,13 @@ final class Handover {
                     successorId,
                     attemptCount);
         } else if (now < deadlineMillis) {
-            host.environment.clock().schedule(IDLE_CHECK_MILLIS, () -> releaseWhenIdle(deadlineMillis));
+            host.environment.clock().schedule(IDLE_CHECK_MILLIS, () -> releaseWhenIdle(deadlineMillis, last));
+        } else if (last) {
+            lastAttemptFailed = true;
         } else {
             shard.setQuiescing(false);
+            shard.getGracefulStop().onHandoverFailed();
+            failureMillis = now;
             long pauseMillis =
                     QUIESCE_TIMEOUT_MILLIS << (host.stopping ? 0 : Math.min(attemptCount, MAX_PAUSE_DOUBLINGS));
             // The random part separates two shards whose running calls wait for each other.

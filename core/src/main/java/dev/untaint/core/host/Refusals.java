@@ -25,7 +25,7 @@ final class Refusals {
                         request.receiverId(),
                         caller.id,
                         0,
-                        new CallMessage.Refused(caller.callId, finishingCalls, reason));
+                        new CallMessage.Refused(caller.callId, finishingCalls, reason, false));
     }
 
     static void sendRefusal(ShardRouter router, Routed request, boolean finishingCalls, String reason) {

@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
  * it. So it serves, and takes over, also while the metadata group is down.
  */
 public final class ShardHost {
+    /** The longest time for which {@link #stop} tries to hand a shard over, before it stops the shard. */
+    public static final long MAX_HANDOVER_MILLIS = 45_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
     private static final long TICK_MILLIS = 50;
     /** After a handover, a stopping process refuses calls for this long, until all callers know the new owner. */

@@ -205,12 +205,13 @@ public sealed interface CallMessage extends ShardMessage {
     record ProbeReply() implements CallMessage {}
 
     /**
-     * The call or forwarded request has not started, and never will under this id, because the receiving process does
+     * The call or forwarded request takes no step, and never will under this id, because the receiving process does
      * not serve the shard now. For a probe, {@code callId} is 0.
      *
      * @param finishingCalls the shard still takes the calls of the requests that it runs
      * @param reason empty while waiting is likely to help
+     * @param started it is a command with an idempotency key that has started, and that the next owner can resume
      */
     @Tag(102)
-    record Refused(long callId, boolean finishingCalls, String reason) implements CallMessage {}
+    record Refused(long callId, boolean finishingCalls, String reason, boolean started) implements CallMessage {}
 }

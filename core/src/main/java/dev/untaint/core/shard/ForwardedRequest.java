@@ -44,15 +44,7 @@ public final class ForwardedRequest extends PendingReplies.Entry {
 
     @Override
     protected CallMessage createMessage(long callId) {
-        return new CallMessage.Forward(
-                callId,
-                request.key(),
-                request.handler(),
-                request.principal(),
-                request.traceId(),
-                request.input(),
-                request.idempotencyKey(),
-                request.resent() || hasLostCommandAttempt());
+        return (hasLostCommandAttempt() ? request.markResent() : request).createForward(callId);
     }
 
     @Override

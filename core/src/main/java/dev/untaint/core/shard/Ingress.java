@@ -49,6 +49,12 @@ final class Ingress {
             long latencyMillis = context.getMonotonicMillis() - startMillis;
             loadMeter.recordRequest(latencyMillis);
             limiter.release(Math.max(0, latencyMillis - call.pausedMillis), call.saturated);
+            if (call.leftToNextOwner && forwarded != null) {
+                session.send(
+                        forwarded.senderNodeId,
+                        new CallMessage.Refused(forwarded.message.callId(), false, "", call.hasStarted()));
+                return;
+            }
             int epoch = call.epoch == Call.NO_EPOCH ? session.repair.getEpoch() : call.epoch;
             onResponse.accept(new IngressResponse(output, call.request.id(), epoch, call.underRepair));
         }
@@ -64,10 +70,14 @@ final class Ingress {
         public void redirect(Call call, int ownerId) {
             budget.countRequest(-1, call.input.length);
             limiter.cancel();
+            IngressRequest next = call.hasStarted() ? request.markResent() : request;
             if (forwarded != null) {
-                session.send(ownerId, new CallMessage.RedirectedForward(forwarded.senderNodeId, forwarded.message));
+                session.send(
+                        ownerId,
+                        new CallMessage.RedirectedForward(
+                                forwarded.senderNodeId, next.createForward(forwarded.message.callId())));
             } else {
-                forward(request, ownerId, onResponse);
+                forward(next, ownerId, onResponse);
             }
         }
     }

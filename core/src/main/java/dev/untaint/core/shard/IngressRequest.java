@@ -1,5 +1,6 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.HandlerInfo;
@@ -55,6 +56,10 @@ public record IngressRequest(
 
     public IngressRequest markResent() {
         return new IngressRequest(key, handler, principal, traceId, input, idempotencyKey, true);
+    }
+
+    CallMessage.Forward createForward(long callId) {
+        return new CallMessage.Forward(callId, key, handler, principal, traceId, input, idempotencyKey, resent);
     }
 
     public boolean isKeyedCommand(ServiceCode code) {

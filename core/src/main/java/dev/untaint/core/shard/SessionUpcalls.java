@@ -47,6 +47,11 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
+    public boolean isKeyDrained(String key) {
+        return session.calls.handover.isDrained(key);
+    }
+
+    @Override
     public boolean isKeyDraining(String key) {
         return session.calls.handover.isDraining(key);
     }

@@ -270,6 +270,10 @@ public final class Shard {
         }
     }
 
+    public GracefulStop getGracefulStop() {
+        return session.calls.stop;
+    }
+
     public boolean isQuiescing() {
         return phase == Phase.OPEN && session.isDraining();
     }
@@ -368,6 +372,7 @@ public final class Shard {
     }
 
     private void releaseStream(String reason) {
+        session.calls.stop.leaveCalls();
         session.close(reason);
         session.calls.queryBuffer.flush();
         session.stream.release();

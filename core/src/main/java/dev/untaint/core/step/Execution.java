@@ -16,6 +16,11 @@ public interface Execution {
         return false;
     }
 
+    /** Returns false once the handler has got a result that its records cannot give to another attempt. */
+    default boolean canResume() {
+        return true;
+    }
+
     /** The call has ended in any way, and its output no longer waits for the log. */
     default void release() {}
 }

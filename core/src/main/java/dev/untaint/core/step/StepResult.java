@@ -24,11 +24,23 @@ public sealed interface StepResult {
      * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step
      * starts when the host passes an event to its argument there, which it must do in a bounded time. The event is
      * recorded. A step that runs again gets the recorded one, and {@code start} does not run.
+     *
+     * <p>An event with {@link Outcome#UNAVAILABLE} is an outage: it is not recorded if the next step fails with that.
      */
-    record Await(Consumer<Consumer<CallOutput>> start) implements StepResult {
+    record Await(Consumer<Consumer<CallOutput>> start, boolean opensExchange) implements StepResult {
+        /**
+         * The event of a wait that {@code opensExchange} during a handover, in which {@code start} has not run. The
+         * handler must sleep, which lasts until the handover ends, and then wait again.
+         */
+        public static final CallOutput DEFERRED = CallOutput.createFailure(Outcome.OVERLOADED, "the key is moving");
+
         /** The event of a resumed call whose earlier attempt has not recorded one. */
         public static final CallOutput LOST = CallOutput.createFailure(
                 Outcome.OUTCOME_UNKNOWN, "a failure has interrupted an HTTP call, which is not sent again");
+
+        public Await(Consumer<Consumer<CallOutput>> start) {
+            this(start, false);
+        }
     }
 
     /** See {@link StepContext#needsConfirmations}. */

@@ -261,6 +261,38 @@ class ResumptionTest extends ShardFixture {
         assertStopped("no record to resume from");
     }
 
+    @Test
+    void stopWaitsForTheOpenExchangeAndLeavesTheNextOneToTheNextOwner() {
+        List<Consumer<CallOutput>> waits = new ArrayList<>();
+        StepResult exchange = new StepResult.Await(waits::add, true);
+        service.define(
+                "child",
+                _ -> exchange,
+                _ -> exchange,
+                step -> {
+                    assertThat(step.getCallOutputs().getFirst().outcome())
+                            .isEqualTo(StepResult.Await.DEFERRED.outcome());
+                    return new StepResult.Sleep(0);
+                },
+                _ -> exchange,
+                createAdd(1, DONE));
+        receiveFromRemote(delivery);
+        List<String> events = new ArrayList<>();
+        shard.stop(() -> events.add("stopped"));
+        advance(1_000);
+        assertThat(events).isEmpty();
+
+        waits.getFirst().accept(new CallOutput(Outcome.OK, NO_INPUT));
+        advance(500);
+        assertThat(events).containsExactly("stopped");
+        assertThat(waits).hasSize(1);
+
+        crashAndDeliver();
+        waits.get(1).accept(new CallOutput(Outcome.OK, NO_INPUT));
+        settle();
+        assertValue("k", 1);
+    }
+
     private RequestInfo createChild() {
         return createRemoteRequest(false).createChild(createRemoteRequest(false).id());
     }

@@ -5,6 +5,7 @@ import dev.untaint.api.HttpCall;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -12,6 +13,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -61,11 +63,12 @@ public final class ContextTickets {
     }
 
     /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
-    <T> T exchange(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
+    <T> T exchange(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
+        RequestInfo request = invocation.request();
         boolean child = request.parentId() != Ids.NONE;
         for (long retryMillis = MIN_RETRY_MILLIS; ; retryMillis = Math.min(retryMillis * 9 / 8, MAX_RETRY_MILLIS)) {
             try {
-                return exchangeOnce(thread, request, call);
+                return exchangeOnce(thread, invocation, call);
             } catch (UntaintException e) {
                 if (!child || e.code() != ErrorCode.UNAVAILABLE) {
                     throw e;
@@ -76,15 +79,41 @@ public final class ContextTickets {
         }
     }
 
-    private <T> T exchangeOnce(HandlerThread thread, RequestInfo request, HttpCall<T> call) {
-        TraceId traceId = request.traceId();
+    /** Starts the exchange again after a handover has deferred it, and if a client repeats its command after an outage. */
+    private <T> T exchangeOnce(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
+        while (true) {
+            try {
+                return runExchange(thread, invocation, call);
+            } catch (HttpExchange.RepeatableException e) {
+                if (e.deferred) {
+                    thread.suspend(new StepResult.Sleep(0));
+                } else {
+                    throwUnlessRepeated(thread, String.valueOf(e.getMessage()));
+                }
+            }
+        }
+    }
+
+    /**
+     * The wait records that the exchange has ended. Its event is recorded only if the handler catches the exception, so
+     * the next attempt of any other handler gets {@link StepResult.Await#LOST} here.
+     */
+    private static void throwUnlessRepeated(HandlerThread thread, String message) {
+        StepResult wait = new StepResult.Await(next -> next.accept(CallOutput.createFailure(Outcome.UNAVAILABLE, "")));
+        if (thread.suspend(wait).getCallOutputs().getFirst().outcome() == Outcome.UNAVAILABLE) {
+            throw new UntaintException(ErrorCode.UNAVAILABLE, message);
+        }
+    }
+
+    private <T> T runExchange(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
+        TraceId traceId = invocation.request().traceId();
         UUID ticket = UUID.randomUUID();
         Map<String, String> headers = new TreeMap<>(Map.of(HEADER, nodeId + "." + ticket));
         if (!traceId.equals(TraceId.NONE)) {
             long spanId = ThreadLocalRandom.current().nextLong() | 1;
             headers.put("traceparent", "00-" + traceId + "-" + HexFormat.of().toHexDigits(spanId) + "-01");
         }
-        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, request);
+        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, invocation);
         exchanges.put(ticket.toString(), exchange);
         thread.setInExchange(true);
         try {
@@ -100,8 +129,10 @@ public final class ContextTickets {
     public void join(String header, CallTarget target, Consumer<CallOutput> callback) {
         Matcher parts = HEADER_VALUE.matcher(header);
         int callerId = parts.matches() ? Integer.parseInt(parts.group(1)) : -1;
-        if (findService.apply(callerId) == null) {
+        if (!NodeIds.isShard(callerId) && !NodeIds.isJoinedNode(callerId)) {
             throw new InvalidRequestException("the header " + HEADER + " is malformed");
+        } else if (findService.apply(callerId) == null) {
+            throw new UntaintException(ErrorCode.UNAVAILABLE, describeUnknownNode(callerId));
         }
         long joinId = environment.random().nextLong();
         pendingJoins.put(joinId, new PendingJoin(callerId, callback));
@@ -142,13 +173,20 @@ public final class ContextTickets {
                 .send(senderNodeId, new ContextMessage.JoinReply(join.joinId(), output.outcome(), output.body()));
         HttpExchange<?> exchange = exchanges.get(join.ticket());
         String service = findService.apply(senderNodeId);
-        if (exchange == null || service == null) {
+        if (exchange == null) {
             reply.accept(CallOutput.createFailure(
                     Outcome.INVALID_REQUEST, "the header " + HEADER + " names no running request"));
+        } else if (service == null) {
+            reply.accept(CallOutput.createFailure(Outcome.UNAVAILABLE, describeUnknownNode(senderNodeId)));
         } else {
             exchange.addJoin(new HttpExchange.Join(
                     new CallTarget(service, join.key(), join.handler(), join.queryHandler(), join.input()), reply));
         }
+    }
+
+    /** A process that has joined the cluster is in no cluster file, so others know it only from the placement. */
+    private String describeUnknownNode(int unknownNodeId) {
+        return "node " + nodeId + " does not know node " + unknownNodeId + " yet";
     }
 
     private void completeJoin(int senderNodeId, long joinId, CallOutput output) {

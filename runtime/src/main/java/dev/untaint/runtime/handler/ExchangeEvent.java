@@ -87,4 +87,8 @@ public sealed interface ExchangeEvent {
             default -> new Unrecorded(failure.getClass().getName());
         };
     }
+
+    /** The HTTP call of a command with an idempotency key has run no command, since its server was unavailable. */
+    @Tag(6)
+    record Unavailable(String message) implements ExchangeEvent {}
 }

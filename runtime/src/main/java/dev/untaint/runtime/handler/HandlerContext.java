@@ -184,7 +184,7 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> T callOverHttp(HttpCall<T> call) {
-        return tickets.exchange(thread, getInvocation().request(), call);
+        return tickets.exchange(thread, getInvocation(), call);
     }
 
     @Override

@@ -41,6 +41,7 @@ final class HandlerThread implements Execution {
 
     private volatile boolean aborted;
     private volatile boolean inExchange;
+    private volatile boolean resumable = true;
 
     /** Creates an execution; {@code body} runs the handler, returns how its last step ends, and never throws. */
     HandlerThread(
@@ -83,6 +84,15 @@ final class HandlerThread implements Execution {
     @Override
     public boolean isInExchange() {
         return inExchange;
+    }
+
+    @Override
+    public boolean canResume() {
+        return resumable;
+    }
+
+    void markUnresumable() {
+        resumable = false;
     }
 
     void setInExchange(boolean inExchange) {

@@ -12,6 +12,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,19 @@ final class HttpExchange<T> {
     /** A call that a server asked for. {@code reply} runs on the event loop. */
     record Join(CallTarget target, Consumer<CallOutput> reply) {}
 
+    /** The exchange has run no command, and the handler may start another in its place. */
+    static final class RepeatableException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        /** A handover has kept it from starting. Otherwise its server was unavailable. */
+        final boolean deferred;
+
+        RepeatableException(String message, boolean deferred) {
+            super(message, null, false, false);
+            this.deferred = deferred;
+        }
+    }
+
     static final long TIMEOUT_SECONDS = 30;
     private static final int MAX_QUEUED_JOINS = 1_000;
     private static final int MAX_CAUSE_DEPTH = 16;
@@ -48,6 +63,7 @@ final class HttpExchange<T> {
     private final CompletableFuture<T> response = new CompletableFuture<>();
     private final Thread sender;
     private final boolean inChildRequest;
+    private final boolean resumable;
     private final ArrayDeque<Join> joins = new ArrayDeque<>();
     private final Set<List<String>> commandTargets = new HashSet<>();
     private final ClassLoader loader;
@@ -60,7 +76,9 @@ final class HttpExchange<T> {
     private boolean sent;
     private boolean joined;
 
-    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers, RequestInfo request) {
+    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers, Invocation invocation) {
+        RequestInfo request = invocation.request();
+        resumable = invocation.resumable();
         inChildRequest = request.parentId() != Ids.NONE;
         loader = call.getClass().getClassLoader();
         this.loop = loop;
@@ -79,7 +97,7 @@ final class HttpExchange<T> {
 
     /** Runs on the handler's thread. Each wait starts only once all that the handler has seen is durable. */
     T run(HandlerThread thread) {
-        ExchangeEvent event = waitForEvent(thread, () -> {
+        ExchangeEvent event = waitForEvent(thread, true, () -> {
             sent = true;
             var _ = response.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .whenCompleteAsync((_, _) -> resumeHandler(), loop);
@@ -89,10 +107,14 @@ final class HttpExchange<T> {
             CallOutput output = thread.suspend(new StepResult.Call(List.of(target)))
                     .getCallOutputs()
                     .getFirst();
-            event = waitForEvent(thread, () -> replyToJoin(output));
+            event = waitForEvent(thread, false, () -> replyToJoin(output));
         }
-        if (!sent) {
+        if (event instanceof ExchangeEvent.Unavailable(String message)) {
+            throw new RepeatableException(message, false);
+        } else if (!sent) {
             return restoreResult(thread, event);
+        } else if (event instanceof ExchangeEvent.Unrecorded) {
+            thread.markUnresumable();
         }
         RuntimeException failure = findFailure();
         if (failure != null) {
@@ -106,16 +128,21 @@ final class HttpExchange<T> {
     }
 
     /** {@code action} runs on the event loop, unless the event is already recorded. */
-    private ExchangeEvent waitForEvent(HandlerThread thread, Runnable action) {
-        StepResult wait = new StepResult.Await(next -> {
-            action.run();
-            if (sent) {
-                awaitEvent(next);
-            } else {
-                next.accept(StepResult.Await.LOST);
-            }
-        });
+    private ExchangeEvent waitForEvent(HandlerThread thread, boolean first, Runnable action) {
+        StepResult wait = new StepResult.Await(
+                next -> {
+                    action.run();
+                    if (sent) {
+                        awaitEvent(next);
+                    } else {
+                        next.accept(StepResult.Await.LOST);
+                    }
+                },
+                first);
         CallOutput output = thread.suspend(wait).getCallOutputs().getFirst();
+        if (output.outcome() == StepResult.Await.DEFERRED.outcome()) {
+            throw new RepeatableException(output.getMessage(), true);
+        }
         return output.outcome() == Outcome.OK
                 ? EVENT_CODEC.decode(output.body())
                 : new ExchangeEvent.Failed(output.outcome(), output.getMessage());
@@ -155,10 +182,12 @@ final class HttpExchange<T> {
                         "an HTTP call succeeded, but its server never used the header " + ContextTickets.HEADER);
     }
 
-    /** A handler gets the HTTP client's own exception, unless that would let an outage fail a child request. */
+    /** A handler gets the HTTP client's own exception, unless that would let an outage fail a resumable request. */
     private RuntimeException convertFailure(Throwable failure) {
         boolean unavailable = failure instanceof UntaintException refusal && refusal.code() == ErrorCode.UNAVAILABLE;
-        if (failure instanceof RuntimeException unchecked && !unavailable && !(inChildRequest && hasIoCause(failure))) {
+        if (failure instanceof RuntimeException unchecked
+                && !unavailable
+                && !(resumable && isCausedByOutage(failure))) {
             return unchecked;
         }
         return new UntaintException(
@@ -168,10 +197,10 @@ final class HttpExchange<T> {
                         : "an HTTP call failed with " + failure.getClass().getName());
     }
 
-    private static boolean hasIoCause(Throwable failure) {
+    private static boolean isCausedByOutage(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_DEPTH)
-                .anyMatch(IOException.class::isInstance);
+                .anyMatch(cause -> cause instanceof IOException || cause instanceof TimeoutException);
     }
 
     /** Runs on the event loop, like all methods below. */
@@ -209,6 +238,12 @@ final class HttpExchange<T> {
             return new ExchangeEvent.Joined(running.target);
         }
         RuntimeException failure = findFailure();
+        if (resumable
+                && !inChildRequest
+                && failure instanceof UntaintException outage
+                && outage.code() == ErrorCode.UNAVAILABLE) {
+            return new ExchangeEvent.Unavailable(String.valueOf(outage.getMessage()));
+        }
         return failure == null ? resultEvent : ExchangeEvent.createFailure(failure);
     }
 

@@ -14,6 +14,7 @@ public final class EffectSink {
     private final EventQueue events;
     private final List<Delivery> deliveries = new ArrayList<>();
     private double failureProbability;
+    private long delayMillis;
 
     public EffectSink(EventQueue events) {
         this.events = events;
@@ -21,6 +22,11 @@ public final class EffectSink {
 
     public void setFailureProbability(double failureProbability) {
         this.failureProbability = failureProbability;
+    }
+
+    /** Adds {@code delayMillis} to the time that each answer takes. */
+    public void setDelayMillis(long delayMillis) {
+        this.delayMillis = delayMillis;
     }
 
     public List<Delivery> getDeliveries() {
@@ -32,6 +38,7 @@ public final class EffectSink {
                 effectId, isCompensation, !events.drawBoolean(failureProbability), events.createTimestamp());
         events.log(delivery::toString);
         deliveries.add(delivery);
-        process.executeAfter(events.drawMicros(0.5, 700), () -> onCompletion.accept(delivery.isSuccessful()));
+        process.executeAfter(
+                delayMillis * 1_000 + events.drawMicros(0.5, 700), () -> onCompletion.accept(delivery.isSuccessful()));
     }
 }

@@ -40,6 +40,15 @@ final class Attempt {
     /** The next or running step gets the failure of an outage that no journal has, so another attempt may not. */
     boolean hasUnrecordedOutage;
 
+    /** The last recorded step waits for an event of the host, which a resumed call would not get. */
+    boolean awaitsEvent;
+
+    /** The call's next sleep lasts until no handover defers its exchange. */
+    boolean exchangeDeferred;
+
+    /** A record lacks what another attempt would need. */
+    boolean hasIncompleteRecord;
+
     /** A step has got {@link Outcome#UNAVAILABLE} as a reply. */
     private boolean hasUnavailableReply;
 

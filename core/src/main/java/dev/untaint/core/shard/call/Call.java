@@ -70,6 +70,8 @@ public final class Call {
     @Nullable KeyedRun keyedRun;
     /** The call has ended without its last step, or before that was durable. */
     boolean aborted;
+    /** The call is aborted because its shard moves, and the next owner can resume it. */
+    public boolean leftToNextOwner;
     /** Nonzero for the root of a child request. */
     public long childDueMillis;
 
@@ -195,6 +197,16 @@ public final class Call {
         return attempt != null
                 && attempt.owner instanceof CallOwner.Client
                 && (!attempt.loaded || attempt.entry != null);
+    }
+
+    /** Returns whether this attempt has run a step, or the cluster has repeated one that may have. */
+    public boolean hasStarted() {
+        return stepCount > 0 || (attempt != null && attempt.resent);
+    }
+
+    /** Returns whether no other attempt could go on, because the end of an exchange over HTTP is not recorded. */
+    boolean isInExchange() {
+        return (attempt != null && attempt.awaitsEvent) || (execution != null && execution.isInExchange());
     }
 
     boolean isInChildRequest() {

@@ -1,7 +1,9 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -18,6 +20,7 @@ import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public final class CallRunner {
     private static final int MAX_CALLS = 100_000;
     /** A step that delays a fence or, by a reservation, other steps for this long is aborted. */
     private static final long BLOCKING_STEP_TIMEOUT_MILLIS = 2_000;
+
+    private static final long DEFERRAL_CHECK_MILLIS = 50;
 
     private final CallComponents parts;
     private final SessionScope session;
@@ -91,8 +96,8 @@ public final class CallRunner {
     Execution getExecution(Call call) {
         if (call.execution == null) {
             long seed = Digests.deriveSeed(call.request.id(), call.path);
-            call.execution = context.code.createExecution(
-                    new Invocation(call.request, call.path, call.key, call.handler, call.input, seed));
+            call.execution = context.code.createExecution(new Invocation(
+                    call.request, call.path, call.key, call.handler, call.input, seed, call.attempt != null));
         }
         return call.execution;
     }
@@ -171,6 +176,7 @@ public final class CallRunner {
         step.call.committed = true;
         if (step.call.attempt != null) {
             step.call.attempt.hasUnrecordedOutage = false;
+            step.call.attempt.awaitsEvent = result instanceof StepResult.Await;
         }
         recorder.commit(step, result, output);
         parts.admission.releaseStep(step);
@@ -231,21 +237,47 @@ public final class CallRunner {
         if (result instanceof StepResult.Call(List<CallTarget> targets)) {
             startCalls(call, targets);
         } else if (result instanceof StepResult.Await await) {
-            parts.confirmations.awaitAll(
-                    call,
-                    () -> await.start().accept(session.guard(event -> {
-                        if (call.attempt != null) {
-                            call.attempt.hasUnrecordedOutage = event.outcome() == Outcome.UNAVAILABLE;
-                        }
-                        call.callOutputs = List.of(event);
-                        parts.admission.requestStep(call);
-                    })));
+            parts.confirmations.awaitAll(call, () -> startWait(call, await));
         } else if (result instanceof StepResult.Sleep(long millis)) {
             call.pausedMillis += millis;
-            session.schedule(millis, () -> parts.admission.requestStep(call));
+            session.schedule(millis, () -> endSleep(call));
         } else {
             parts.confirmations.awaitOtherCalls(call, () -> parts.admission.requestStep(call));
         }
+    }
+
+    private void startWait(Call call, StepResult.Await await) {
+        Attempt attempt = call.attempt;
+        Consumer<CallOutput> onEvent = session.guard(event -> {
+            if (attempt != null) {
+                attempt.hasUnrecordedOutage = event.outcome() == Outcome.UNAVAILABLE;
+            }
+            call.callOutputs = List.of(event);
+            parts.admission.requestStep(call);
+        });
+        if (attempt != null && await.opensExchange() && defersExchange(call)) {
+            attempt.exchangeDeferred = true;
+            onEvent.accept(StepResult.Await.DEFERRED);
+        } else {
+            await.start().accept(onEvent);
+        }
+    }
+
+    private boolean defersExchange(Call call) {
+        return parts.stop.defersExchange(call) || parts.handover.defersExchange(call);
+    }
+
+    private void endSleep(Call call) {
+        Attempt attempt = call.attempt;
+        if (attempt != null && attempt.exchangeDeferred) {
+            if (!call.hasEnded() && defersExchange(call)) {
+                call.pausedMillis += DEFERRAL_CHECK_MILLIS;
+                session.schedule(DEFERRAL_CHECK_MILLIS, () -> endSleep(call));
+                return;
+            }
+            attempt.exchangeDeferred = false;
+        }
+        parts.admission.requestStep(call);
     }
 
     private void startCalls(Call call, List<CallTarget> targets) {
@@ -296,6 +328,21 @@ public final class CallRunner {
             next.pausedMillis = call.pausedMillis;
             next.writePosition = parts.queryBuffer.discardAttempt(call);
             startRoot(next);
+        }
+    }
+
+    /** Ends the attempt of a resumable call whose key may move. This shard makes the next attempt for a client. */
+    void suspendForSplit(Call call) {
+        if (call.attempt != null && call.attempt.owner instanceof CallOwner.Client client) {
+            var request = new RequestInfo(Ids.NONE, Ids.NONE, call.request.principal(), call.request.traceId());
+            Call next = new Call(call.origin, request, Call.NO_EPOCH, "", call.key, call.handler, call.input, false);
+            next.attempt = new Attempt(client);
+            next.attempt.resent = true;
+            next.pausedMillis = call.pausedMillis;
+            remove(call);
+            startRoot(next);
+        } else {
+            abort(call, Outcome.UNAVAILABLE, "its key moves away from " + context.info.getName());
         }
     }
 

@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The source shard's part in a split. While a directive names a range of keys, it holds new calls and effect attempts
- * on them, and reports once the running ones have ended. Afterwards it redirects the calls for keys that it has given
+ * on them, and reports once the {@link HandoverRule} waits for no running one. Afterwards it redirects the calls for keys that it has given
  * up. Only a directive ends a drain, and a new session serves nothing before its first directive.
  */
 public final class KeyHandover {
     private static final long POLL_MILLIS = 2;
+
+    /** A drain that follows another within this time is a further attempt of the same split. */
+    private static final long MAX_RETRY_MILLIS = 30_000;
 
     private final CallComponents parts;
     private final SessionScope session;
@@ -31,6 +34,8 @@ public final class KeyHandover {
     private StreamMessage.@Nullable KeysDrained report;
     private boolean queriesFlushed;
     private boolean polling;
+    private long firstDrainMillis;
+    private long drainMillis = Long.MIN_VALUE;
 
     KeyHandover(CallComponents parts) {
         this.parts = parts;
@@ -40,6 +45,11 @@ public final class KeyHandover {
 
     public void onDirective(@Nullable KeyDrain next) {
         if (!Objects.equals(drain, next)) {
+            if (next != null) {
+                long now = context.getMonotonicMillis();
+                firstDrainMillis = drainMillis < now - MAX_RETRY_MILLIS ? now : firstDrainMillis;
+                drainMillis = now;
+            }
             drain = next;
             report = null;
             queriesFlushed = false;
@@ -57,6 +67,22 @@ public final class KeyHandover {
 
     public boolean isDraining(String key) {
         return drain != null && Topology.getSplitHash(key) >= drain.firstHash();
+    }
+
+    public boolean isDrained(String key) {
+        return (report != null && isDraining(key)) || !context.ownsKey(key);
+    }
+
+    boolean defersExchange(Call call) {
+        return isDraining(call.key) && createRule().defersExchange(call, parts.runner.getCalls());
+    }
+
+    private HandoverRule createRule() {
+        return new HandoverRule(drainMillis, isOverdue());
+    }
+
+    private boolean isOverdue() {
+        return context.getMonotonicMillis() - firstDrainMillis >= HandoverRule.REPEATABLE_WORK_TIMEOUT_MILLIS;
     }
 
     /** Returns whether a call must wait for the drain. A running call may wait for other calls of its request. */
@@ -84,7 +110,7 @@ public final class KeyHandover {
         if (drain == null) {
             return;
         }
-        if (report == null && isDrained()) {
+        if (report == null && finishDrain()) {
             report = new StreamMessage.KeysDrained(drain.sequence(), session.stream.getLastPosition());
             session.stream.flush();
         }
@@ -96,11 +122,21 @@ public final class KeyHandover {
         }
     }
 
-    private boolean isDrained() {
+    /** Returns false, and ends no call, while the drain must wait. */
+    private boolean finishDrain() {
         running.values().removeIf(calls -> calls.stream().allMatch(Call::hasEnded));
-        if (!running.isEmpty() || parts.effects.isAttempting(this::isDraining)) {
+        List<Call> calls = parts.runner.getCalls().stream()
+                .filter(call ->
+                        running.getOrDefault(call.request.id(), List.of()).contains(call))
+                .toList();
+        HandoverRule rule = createRule();
+        long now = context.getMonotonicMillis();
+        if (!calls.stream().allMatch(call -> rule.canLeaveCall(call, now))
+                || (!isOverdue() && parts.effects.isAttempting(this::isDraining))) {
             return false;
         }
+        running.clear();
+        calls.forEach(parts.runner::suspendForSplit);
         if (!queriesFlushed) {
             queriesFlushed = true;
             parts.queryBuffer.flush();

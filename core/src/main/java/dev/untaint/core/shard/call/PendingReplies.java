@@ -58,6 +58,9 @@ public final class PendingReplies {
         private boolean held;
         private boolean refused;
 
+        /** A process has started the entry, and left it to the next owner. */
+        private boolean handedOver;
+
         /** A {@code repeatable} entry is sent again even if an earlier attempt may have run. */
         protected Entry(int nodeId, boolean command, boolean repeatable) {
             this.nodeId = nodeId;
@@ -67,12 +70,12 @@ public final class PendingReplies {
 
         /** Returns whether the receiver may write, send or emit for this entry. */
         protected boolean mayHaveOutputs() {
-            return command && (!held || lostAttemptCount > 0);
+            return (command && !held) || hasLostCommandAttempt();
         }
 
         /** Returns whether an attempt of a command may have run before the one that is answered. */
         protected boolean hasLostCommandAttempt() {
-            return command && lostAttemptCount > 0;
+            return command && (lostAttemptCount > 0 || handedOver);
         }
 
         /** Returns whether only a confirmation is missing. Such an entry is never sent again. */
@@ -165,6 +168,7 @@ public final class PendingReplies {
         Outage outage = outages.get(shardId);
         if (entry != null && !entry.held && !entry.hasReply()) {
             entry.refused = true;
+            entry.handedOver |= refusal.started();
             assignCallId(entry);
             holdEntry(entry).finishingCalls = refusal.finishingCalls();
         } else if (outage != null && refusal.finishingCalls()) {

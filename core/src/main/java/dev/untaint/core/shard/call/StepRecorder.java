@@ -233,6 +233,9 @@ final class StepRecorder {
             bytes += FIELD_OVERHEAD_BYTES + 3L * observed.field().length() + Limits.getValueBytes(observed.value());
         }
         boolean incomplete = bytes > capacityBytes || (attempt != null && attempt.stopped);
+        if (attempt != null && output == null) {
+            attempt.hasIncompleteRecord |= incomplete;
+        }
         List<Suspension> suspensions = call.transcript.takeSuspensions();
         ResumePoint point = attempt == null || (call.childDueMillis != 0 && recordIndex == 0 && output != null)
                 ? null

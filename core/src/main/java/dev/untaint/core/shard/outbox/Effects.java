@@ -246,6 +246,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     public void startAttempts() {
         if ((waiting.isEmpty() && unchecked.isEmpty() && deferred.isEmpty())
                 || !session.isDispatching(context.getMonotonicMillis())
+                || session.areEffectsPaused()
                 || host.isHoldingCommands()) {
             return;
         }
@@ -394,7 +395,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         attempting.remove(entry);
         entry.state = State.ATTEMPTED;
         context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
-        if (entries.containsKey(entry.id) && succeeded) {
+        // After a split, the effect's new owner repeats the attempt, and records its result.
+        if (entries.containsKey(entry.id) && succeeded && !host.isKeyDrained(entry.stored.key())) {
             backlog.onConsumed();
             lastExecutionPosition = session.stream.append(new StreamRecord.EffectExecuted(entry.id));
             remove(entry.id, lastExecutionPosition);

@@ -30,6 +30,9 @@ public interface OutboxHost {
     /** Returns whether a split holds the effects of {@code key}. */
     boolean isKeyDraining(String key);
 
+    /** Returns whether a split has copied, or may be copying, the last records of {@code key}. */
+    boolean isKeyDrained(String key);
+
     /** Returns a time before which no child request that is yet to enter the outbox has its id. */
     long getIdFloorMillis();
 

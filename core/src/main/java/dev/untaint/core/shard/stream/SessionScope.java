@@ -24,6 +24,7 @@ public abstract class SessionScope {
     protected boolean closed;
 
     private final Consumer<RuntimeException> onCorruption;
+    private long effectPauseEndMillis = Long.MIN_VALUE;
 
     @SuppressWarnings("this-escape") // The writer only keeps the reference.
     protected SessionScope(ShardContext context, StoreWriter storeWriter, Consumer<RuntimeException> onCorruption) {
@@ -101,6 +102,15 @@ public abstract class SessionScope {
 
     public boolean isDraining() {
         return draining;
+    }
+
+    /** Starts no effect attempt before the monotonic time {@code endMillis}, which replaces that of an earlier pause. */
+    public void pauseEffects(long endMillis) {
+        effectPauseEndMillis = endMillis;
+    }
+
+    public boolean areEffectsPaused() {
+        return context.getMonotonicMillis() < effectPauseEndMillis;
     }
 
     /** Returns whether the store has the record at {@code position}. */
