@@ -7,9 +7,9 @@ import static dev.untaint.simulator.EffectScenario.setFlag;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -28,10 +28,10 @@ import org.junit.jupiter.api.Test;
 /**
  * Takes keyed commands, with children and equal payloads, through several containments, repairs and resubmissions in a
  * random order. Forged flags decide which emits a run reaches. The invariants check that no surviving emit is dropped,
- * and this test that a command never has more executed effects than its program has emits.
+ * and this test that a command never has more executed and listed effects than its program has emits.
  */
 class RandomIncidentsTest {
-    private static final int SEED_COUNT = Integer.getInteger("incidents.seeds", 40);
+    private static final int SEED_COUNT = Integer.getInteger("untaint.incidentSeeds", 40);
     private static final int COMMAND_COUNT = 6;
     private static final List<String> FORGERS = List.of("f0", "f1", "f2", "f3");
 
@@ -113,7 +113,7 @@ class RandomIncidentsTest {
                     scenario.waitUntil("the containment is in force", () -> responder.isInForce(forger));
                 }
                 repeatCommands();
-                scenario.runFor(1 + random.nextLong(3_000));
+                runWithFaults(1 + random.nextLong(3_000));
                 repairIds.add(incidents.runRepair(forger));
                 if (isContained) {
                     responder.liftContainment(forger);
@@ -124,21 +124,28 @@ class RandomIncidentsTest {
                 }
             }
             repeatCommands();
+            runWithFaults(2_000);
             Collections.shuffle(repairIds, random);
             repairIds.forEach(incidents::runResubmission);
         }
 
+        void runWithFaults(long millis) {
+            var faults = new FaultInjector(
+                    scenario.getCluster(), scenario.getSimulation().getSink(), 1, _ -> {});
+            if (random.nextInt(3) == 0) {
+                faults.scheduleFault(random.nextLong(200_000));
+            }
+            scenario.runFor(millis);
+            faults.healAll();
+        }
+
         void repeatCommands() {
             for (Command command : commands) {
-                if (command.attempts.stream().allMatch(Run::isUndone)) {
+                if (command.attempts.stream().noneMatch(attempt -> attempt.isPending() || attempt.isAcknowledged())) {
                     var program = new Program(command.keys.getFirst(), false, command.instructions);
                     command.attempts.add(incidents.submitWithKey(program, command.name));
                 }
             }
-        }
-
-        static boolean isUndone(ClientRequest request) {
-            return !request.isPending() && request.getResponse().output().outcome() == Outcome.REQUEST_UNDONE;
         }
 
         long drawDelayMillis() {
@@ -161,11 +168,12 @@ class RandomIncidentsTest {
             assertThat(run.scenario.getSimulation().finish())
                     .as("seed %d", seed)
                     .isEmpty();
-            List<String> executed = run.incidents.listExecutedPayloads();
+            List<String> payloads = new ArrayList<>(run.incidents.listExecutedPayloads());
+            payloads.addAll(run.incidents.listWorklistPayloads());
             for (Command command : run.commands) {
                 for (String payload : command.payloads) {
-                    assertThat(Collections.frequency(executed, payload))
-                            .as("seed %d: executions of %s by %s", seed, payload, command.instructions)
+                    assertThat(Collections.frequency(payloads, payload))
+                            .as("seed %d: executed or listed effects %s of %s", seed, payload, command.instructions)
                             .isLessThanOrEqualTo(Collections.frequency(command.payloads, payload));
                 }
                 maxRunCount = Math.max(maxRunCount, command.attempts.size());
