@@ -27,7 +27,7 @@ The old invariant restated the mechanism instead of the rule.
 It now compares pairs of ops on a key. Of 300 random seeds, none fails; 43 fail with the order removed, 38 without the dependency rule, and 37
 when only a `set` can conflict. `RandomResubmissionTest` also compares the final values with those of the completed originals. With 800 seeds it
 compared 741 runs with 28,856 completed requests, and 800 more with faults passed. Its first version failed on a program that raced with its own
-child on one key, which no order of requests can repeat, so it excludes those.
+child on one key, which no order of requests can repeat, so it compares no values of those.
 
 ## Order
 

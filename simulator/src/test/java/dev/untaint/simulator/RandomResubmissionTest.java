@@ -21,13 +21,16 @@ import dev.untaint.simulator.workload.ProgramGenerator;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -59,6 +62,9 @@ class RandomResubmissionTest {
                 assertThat(computeValues(state, request -> request.rerun() != null))
                         .as("seed %d", seed)
                         .isEqualTo(computeValues(state, request -> originalIds.contains(request.id())));
+                assertThat(countChecks(state, request -> request.rerun() != null))
+                        .as("seed %d", seed)
+                        .isEqualTo(countChecks(state, request -> originalIds.contains(request.id())));
                 completedCount += result.completed();
                 comparedCount++;
             }
@@ -82,7 +88,7 @@ class RandomResubmissionTest {
         events.runFor(1_000);
         ProgramGenerator generator = new ProgramGenerator(events, KEYS);
         Stream.generate(() -> generator.drawProgram(false))
-                .filter(program -> isRepeatable(program, new HashSet<>()))
+                .filter(program -> isRepeatable(program) && (faultCount > 0 || !hasRace(program)))
                 .limit(REQUEST_COUNT)
                 .forEach(program -> {
                     List<Instruction> instructions = new ArrayList<>(program.instructions());
@@ -107,18 +113,48 @@ class RandomResubmissionTest {
         return simulation;
     }
 
-    /** Excludes timeouts, long delays, values that make an add fail, and calls of one tree that may race on a key. */
-    private static boolean isRepeatable(Program program, Set<ServiceKey> usedKeys) {
-        return usedKeys.add(program.target())
-                && program.instructions().stream().allMatch(instruction -> switch (instruction) {
-                    case Instruction.Compute _ -> false;
-                    case Instruction.Sleep sleep -> sleep.millis() < 100;
-                    case Instruction.Send send -> send.delayMillis() < 100 && isRepeatable(send.child(), usedKeys);
-                    case Instruction.Call call ->
-                        call.callees().stream().allMatch(callee -> isRepeatable(callee, usedKeys));
-                    case Instruction.Put put -> put.value().add(Integer.MAX_VALUE) != null;
-                    default -> true;
-                });
+    /** Excludes timeouts, long delays, and values that make an add fail. */
+    private static boolean isRepeatable(Program program) {
+        return program.instructions().stream().allMatch(instruction -> switch (instruction) {
+            case Instruction.Compute _ -> false;
+            case Instruction.Sleep sleep -> sleep.millis() < 100;
+            case Instruction.Send send -> send.delayMillis() < 100 && isRepeatable(send.child());
+            case Instruction.Call call -> call.callees().stream().allMatch(RandomResubmissionTest::isRepeatable);
+            case Instruction.Put put -> put.value().add(Integer.MAX_VALUE) != null;
+            default -> true;
+        });
+    }
+
+    /** Returns whether two calls may run on one key in either order, so that the program has no single result. */
+    private static boolean hasRace(Program program) {
+        return !addKeys(program, new HashSet<>(), new HashSet<>());
+    }
+
+    /** Adds the keys of all calls, and those of child requests to {@code childKeys}. Returns false at a race. */
+    private static boolean addKeys(Program program, Set<ServiceKey> keys, Set<ServiceKey> childKeys) {
+        keys.add(program.target());
+        for (Instruction instruction : program.instructions()) {
+            List<Program> programs = switch (instruction) {
+                case Instruction.Send send -> List.of(send.child());
+                case Instruction.Call call -> call.callees();
+                default -> List.of();
+            };
+            if (childKeys.contains(program.target())) {
+                return false;
+            }
+            Set<ServiceKey> concurrentKeys = new HashSet<>(childKeys);
+            for (Program other : programs) {
+                Set<ServiceKey> otherKeys = new HashSet<>();
+                Set<ServiceKey> otherChildKeys = new HashSet<>();
+                if (!addKeys(other, otherKeys, otherChildKeys) || !Collections.disjoint(otherKeys, concurrentKeys)) {
+                    return false;
+                }
+                concurrentKeys.addAll(otherKeys);
+                keys.addAll(otherKeys);
+                childKeys.addAll(instruction instanceof Instruction.Send ? otherKeys : otherChildKeys);
+            }
+        }
+        return true;
     }
 
     /** Returns the originals that ran again, with their descendants. */
@@ -149,6 +185,18 @@ class RandomResubmissionTest {
             }
         }
         return values;
+    }
+
+    /** Counts each {@code at_least} by its key, threshold and result, which an add in another order would change. */
+    private static Map<String, Long> countChecks(DurableState state, Predicate<RequestInfo> isIncluded) {
+        return listSteps(state).stream()
+                .filter(step -> isIncluded.test(step.request()))
+                .flatMap(step -> step.ops().stream()
+                        .flatMap(op -> op instanceof Op.AtLeast check
+                                ? Stream.of("%s/%s >= %d: %s"
+                                        .formatted(step.key(), check.field(), check.threshold(), check.result()))
+                                : Stream.empty()))
+                .collect(Collectors.groupingBy(Function.identity(), TreeMap::new, Collectors.counting()));
     }
 
     private static Value applyWrite(Op.Write write, Value value) {

@@ -13,6 +13,7 @@ import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionResult;
@@ -22,6 +23,7 @@ import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
@@ -31,6 +33,7 @@ import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -317,6 +320,140 @@ class ResubmissionOrderTest {
         scenario.assertPromisesHold();
     }
 
+    /** The containment arrives between the step that sends the request and the request's first step. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsARequestWhosePrincipalIsContainedWhileItIsInTheOutbox(boolean restartsShard) {
+        long contained = scenario.runCommand("operator", B, READ_RATE, new Instruction.Add("refunds", 1))
+                .getResponse()
+                .requestId();
+        long other = runTainted(B, add(1));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        Scenario.Hold guard =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeyWritesResult);
+        Responder responder = scenario.getSimulation().getResponder();
+        responder.resubmitWhenDone(1, 500);
+        guard.waitForMessage();
+
+        responder.containPrincipal("operator", () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce("operator"));
+        if (restartsShard) {
+            scenario.getShard(B).getProcess().crash();
+            scenario.getShard(B).restart(SimulatedStore.Recovery.UNFLUSHED_LOST);
+        }
+        guard.release();
+        waitForResubmissions();
+
+        assertThat(getResult(contained)).isEqualTo("PRINCIPAL_CONTAINED");
+        assertThat(getResult(other)).isEqualTo(COMPLETED);
+        responder.liftContainment("operator");
+        scenario.runFor(5_000);
+        assertThat(getResult(contained)).isEqualTo("PRINCIPAL_CONTAINED");
+        resubmitRepair(1);
+        assertThat(getResult(contained)).isEqualTo(COMPLETED);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void doesNotCountARunningRequestAsSkippedByAnEarlierResult() {
+        long contained = scenario.runCommand("operator", B, READ_RATE, add(1), new Instruction.Sleep(5_000), add(1))
+                .getResponse()
+                .requestId();
+        Responder responder = scenario.getSimulation().getResponder();
+        responder.containPrincipal("operator", () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce("operator"));
+        repairAndResubmit(FORGER);
+        responder.liftContainment("operator");
+        scenario.runFor(500);
+        responder.resubmitWhenDone(1, 500);
+        scenario.runFor(2_000);
+
+        responder.containPrincipal("operator", () -> {});
+        waitForResubmissions();
+
+        assertThat(getResult(contained)).isEqualTo(COMPLETED);
+        responder.liftContainment("operator");
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void finishesAnInterruptedRequestWhosePrincipalIsContained() {
+        runTainted(B, add(1), new Instruction.Sleep(5_000), add(1));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        Responder responder = scenario.getSimulation().getResponder();
+        responder.resubmitWhenDone(1, 500);
+        scenario.runFor(2_000);
+        responder.containPrincipal(USER, () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce(USER));
+
+        scenario.getShard(B).getProcess().crash();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        waitForResubmissions();
+
+        assertValue(B, 2);
+        responder.liftContainment(USER);
+        scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheLaterWriteOfAChildThatAnEarlierResubmissionRestored(boolean adds) {
+        scenario.runCommand("eve", A, set(1));
+        runTainted(B, adds ? add(1) : set(1), new Instruction.Send(createCommand(B, set(3)), 1_000));
+        long between = scenario.runCommand(USER, A, GET, call(createCommand(B, adds ? add(2) : set(2))))
+                .getResponse()
+                .requestId();
+        scenario.runFor(2_000);
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        runRepair(now -> new Selector("eve", 0, now, null, null));
+
+        resubmitRepair(1);
+        scenario.runFor(2_000);
+        resubmitRepair(2);
+
+        assertThat(getResult(between)).isEqualTo("WRITE_CONFLICT");
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void skipsTheWholeRequestIfItsChildWouldMeetAConflict() {
+        long sender = runTainted(B, add(1), new Instruction.Send(createCommand(B, set(3)), 1_000));
+        scenario.runCommand(USER, B, add(20));
+        scenario.runFor(2_000);
+
+        repairAndResubmit(FORGER);
+
+        assertThat(getResult(sender)).isEqualTo("WRITE_CONFLICT");
+        assertValue(B, 20);
+        scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void marksOnlyTheReplacementOfTheSelectedChild(int resubmissionCount) {
+        scenario.runCommand("eve", A, set(1));
+        runTainted(
+                A,
+                GET,
+                new Instruction.Send(createCommand(B, add(1_000)), 0),
+                new Instruction.Send(createCommand(B, add(5)), 100));
+        scenario.runFor(500);
+        long child = scenario.listDurableRecords(B, StreamRecord.Step.class)
+                .getFirst()
+                .request()
+                .id();
+        for (String principal : List.of(FORGER, "eve").subList(0, resubmissionCount)) {
+            repairAndResubmit(principal);
+            scenario.runFor(500);
+        }
+
+        runRepair(now -> new Selector(null, 0, now, new long[] {child}, null));
+
+        assertValue(B, 5);
+        scenario.assertPromisesHold();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void marksATwiceResubmittedForgeryByTheIdOrTimeOfItsOriginal(boolean byId) {
@@ -382,6 +519,11 @@ class ResubmissionOrderTest {
     private void resubmitRepair(long repairId) {
         Administrator administrator = scenario.getSimulation().getAdministrator();
         administrator.submitAfter(0, new MetadataCommand.Resubmit(repairId, 500, false, true));
+        waitForResubmissions();
+    }
+
+    private void waitForResubmissions() {
+        Administrator administrator = scenario.getSimulation().getAdministrator();
         scenario.waitUntil(
                 "the resubmission is done",
                 () -> !administrator.hasPendingCommands()

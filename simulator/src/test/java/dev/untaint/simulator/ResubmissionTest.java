@@ -11,6 +11,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
@@ -19,6 +20,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.EffectType;
@@ -28,6 +30,7 @@ import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +68,48 @@ class ResubmissionTest {
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(7));
         assertThat(listWithheld()).containsExactly(WithheldKind.CONFLICTING_WRITE);
         assertThat(getResult(0).failed()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the sum of both balances")
+    void appliesATransferWholeOrNotAtAllWhenALiveSetArrivesBetweenItsSteps() {
+        scenario.runCommand(
+                USER, A, GET, add(-50), new Instruction.Sleep(1_000), call(Program.createCommand(B, add(50))));
+        startRepairAndResubmission();
+        scenario.runFor(500);
+
+        scenario.runCommand(USER, B, set(0));
+
+        scenario.assertPromisesHold();
+        assertThat(Stream.of(A, B)
+                        .mapToLong(key -> scenario.readField(key) instanceof Value.Int(long balance) ? balance : 0)
+                        .sum())
+                .as("the sum of both balances")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the value that the child wrote last")
+    void repeatsTheOutcomeOfARaceBetweenARequestAndItsChild() {
+        Instruction readForgedValue = call(Program.createCommand(A, GET));
+        scenario.runCommand(
+                USER, B, new Instruction.Send(Program.createCommand(B, set(1)), 500), readForgedValue, set(2));
+        scenario.runFor(1_000);
+        Scenario.Hold slowCallee =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeyWritesResult
+                        && envelope.receiver() == scenario.getShard(A).getInfo().id());
+        scenario.startRepair();
+        scenario.waitForDone();
+        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
+        slowCallee.waitForMessage();
+        scenario.runFor(1_000);
+
+        slowCallee.release();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B))
+                .as("the value that the child wrote last")
+                .isEqualTo(new Value.Int(1));
     }
 
     @Test

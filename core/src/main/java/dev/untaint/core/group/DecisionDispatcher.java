@@ -116,17 +116,24 @@ final class DecisionDispatcher {
         dueShardIds.removeAll(current.servedFetchIds.keySet());
         reads.submit(
                 current,
-                history -> readSnapshot(history, current.question.decisions(), dueShardIds),
+                history -> readSnapshot(history, current.question.decisions(), fetchIds.keySet(), dueShardIds),
                 snapshot -> onSnapshot(current, fetchIds, snapshot));
     }
 
-    private static Snapshot readSnapshot(SurvivorHistory history, List<Decision> decisions, Set<Integer> dueShardIds) {
+    /** Only {@code fetchingShardIds} are known to run no request that they started under an earlier policy or epoch. */
+    private static Snapshot readSnapshot(
+            SurvivorHistory history,
+            List<Decision> decisions,
+            Set<Integer> fetchingShardIds,
+            Set<Integer> dueShardIds) {
         List<ResubmissionResult> results = new ArrayList<>();
         Map<Integer, List<Decision>> unsatisfied = new TreeMap<>();
         LongFunction<@Nullable ResubmissionResult> findResult = history.loadResults();
         for (Decision decision : decisions) {
             ResubmissionResult result = findResult.apply(decision.originalId());
-            if (result != null && decision.isSatisfiedBy(result)) {
+            if (result != null
+                    && decision.isSatisfiedBy(result)
+                    && (result instanceof ResubmissionResult.Ran || fetchingShardIds.contains(decision.shardId()))) {
                 results.add(result);
             } else {
                 unsatisfied

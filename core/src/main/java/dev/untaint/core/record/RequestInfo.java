@@ -30,8 +30,8 @@ public record RequestInfo(
     }
 
     /**
-     * Returns the undone requests whose work this one repeats. New descendants are not paired with the original's, so
-     * each of them stands for all of those.
+     * Returns the undone requests whose work this one repeats. A new descendant without a certain counterpart
+     * stands for each of the original's descendants that it may repeat.
      */
     public List<Long> listReplacedIds() {
         return rerun == null ? List.of() : rerun.listReplacedIds(id);

@@ -23,6 +23,9 @@ import java.util.List;
  * @param emitSites the {@code requestSite} of each descendant of the original
  * @param requestSite identifies the request that has this copy within its tree, by the sends that lead to it
  * @param childSites only in the record of a step: those of its sends that the original also had
+ * @param lastPositions that of the original's last write to each field, if it is not the one in {@code positions}
+ * @param descendants those of {@code descendantIds} with which a new descendant can be paired
+ * @param inputChanged the request that has this copy has another input than the original's descendant at its site
  */
 @SelfVersioned
 public record Rerun(
@@ -37,7 +40,10 @@ public record Rerun(
         @Since(4) List<Long> descendantIds,
         @Since(4) List<Long> emitSites,
         @Since(5) long requestSite,
-        @Since(5) List<ChildSite> childSites) {
+        @Since(5) List<ChildSite> childSites,
+        @Since(5) List<PriorPosition> lastPositions,
+        @Since(5) List<PriorDescendant> descendants,
+        @Since(5) boolean inputChanged) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -76,11 +82,23 @@ public record Rerun(
         }
     }
 
-    public record ChildSite(long childId, long site) {}
+    public record ChildSite(long childId, long site, boolean inputChanged) {}
+
+    /** {@code targetDigest} covers the service, the key and the handler. */
+    public record PriorDescendant(long id, long site, long targetDigest, long inputDigest) {}
 
     /** Returns 0 if the original has no position for {@code term}. */
     public long findPosition(long term) {
-        for (PriorPosition prior : positions) {
+        return findPosition(positions, term);
+    }
+
+    /** Returns the position of the original's last write to the field {@code term}, or else {@link #findPosition}. */
+    public long findLastPosition(long term) {
+        return Math.max(findPosition(term), findPosition(lastPositions, term));
+    }
+
+    private static long findPosition(List<PriorPosition> priors, long term) {
+        for (PriorPosition prior : priors) {
             if (prior.term == term) {
                 return prior.position;
             }
@@ -90,12 +108,12 @@ public record Rerun(
 
     /** Returns a copy with the ids that the shard has assigned. */
     public Rerun withIds(long newSenderId, long newRequestId) {
-        return createCopy(newSenderId, newRequestId, requestSite, childSites);
+        return createCopy(newSenderId, newRequestId, requestSite, childSites, inputChanged);
     }
 
     /** Returns the copy for the record of a step. */
     public Rerun withChildSites(List<ChildSite> newChildSites) {
-        return createCopy(senderId, requestId, requestSite, newChildSites);
+        return createCopy(senderId, requestId, requestSite, newChildSites, inputChanged);
     }
 
     /** Returns the copy for a request that the step with this copy sends. */
@@ -103,15 +121,19 @@ public record Rerun(
         if (childId == requestId) {
             return this;
         }
-        long site = childSites.stream()
+        ChildSite own = childSites.stream()
                 .filter(child -> child.childId == childId)
-                .mapToLong(ChildSite::site)
                 .findFirst()
-                .orElse(NEW_SITE);
-        return createCopy(senderId, requestId, site, List.of());
+                .orElse(new ChildSite(childId, NEW_SITE, false));
+        return createCopy(senderId, requestId, own.site, List.of(), own.inputChanged);
     }
 
-    private Rerun createCopy(long newSenderId, long newRequestId, long newRequestSite, List<ChildSite> newChildSites) {
+    private Rerun createCopy(
+            long newSenderId,
+            long newRequestId,
+            long newRequestSite,
+            List<ChildSite> newChildSites,
+            boolean newInputChanged) {
         return new Rerun(
                 epoch,
                 originalId,
@@ -124,13 +146,42 @@ public record Rerun(
                 descendantIds,
                 emitSites,
                 newRequestSite,
-                newChildSites);
+                newChildSites,
+                lastPositions,
+                descendants,
+                newInputChanged);
+    }
+
+    /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */
+    public List<PriorDescendant> listDescendants(long site) {
+        return descendants.stream().filter(prior -> prior.site == site).toList();
+    }
+
+    /** Returns the descendants that had the same site and input as the request that has this copy. */
+    public List<Long> listCounterpartIds() {
+        return inputChanged
+                ? List.of()
+                : listDescendants(requestSite).stream().map(PriorDescendant::id).toList();
+    }
+
+    /** With another input, a request may have taken the site of a sibling that was not sent again. */
+    private List<Long> listReplacedDescendantIds() {
+        List<PriorDescendant> priors = listDescendants(requestSite);
+        if (priors.isEmpty()) {
+            return descendantIds;
+        }
+        return !inputChanged
+                ? listCounterpartIds()
+                : descendants.stream()
+                        .filter(prior -> prior.targetDigest == priors.getFirst().targetDigest)
+                        .map(PriorDescendant::id)
+                        .toList();
     }
 
     /** See {@link RequestInfo#listReplacedIds}. */
     List<Long> listReplacedIds(long id) {
         if (id != requestId) {
-            return id == senderId ? List.of() : descendantIds;
+            return id == senderId ? List.of() : listReplacedDescendantIds();
         }
         List<Long> ids = new ArrayList<>(earlierIds);
         ids.add(originalId);

@@ -131,6 +131,7 @@ public record Selector(
                 && !isExcluded(rerun.requestId())
                 && !isExcluded(rerun.originalId())
                 && rerun.earlierIds().stream().noneMatch(this::isExcluded)
+                && rerun.listCounterpartIds().stream().noneMatch(this::isExcluded)
                 && (matchesId(request.id())
                         || request.listReplacedIds().stream().anyMatch(this::matchesId));
     }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param sender the request that sent it, if that happened in this group
  * @param start present if its first step is in this group
  * @param keyPositions at most {@link #MAX_KEYS}; writes to further keys are ordered by time
- * @param hasConflict running it again would meet a write conflict
+ * @param lastPositions that of its last write to each field, as {@code writePositions} has that of its first
+ * @param nonCommutingWrites for each field, the surviving writes that do not commute with one of its own
+ * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites are 0.
  * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */
 public record Footprint(
@@ -23,7 +25,9 @@ public record Footprint(
         List<Rerun.PriorPosition> writePositions,
         List<Rerun.PriorPosition> keyPositions,
         EffectFootprint outputs,
-        boolean hasConflict,
+        List<Rerun.PriorPosition> lastPositions,
+        List<NonCommutingWrites> nonCommutingWrites,
+        List<Rerun.PriorDescendant> pairableChildren,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */
     static final int MAX_ENTRIES = 1_024;
@@ -32,6 +36,9 @@ public record Footprint(
 
     /** {@code delayMillis} is the delay with which a child request was sent. */
     public record Start(RequestInfo request, long timeMillis, long delayMillis, boolean resubmittable) {}
+
+    /** {@code writes} has no field name: {@code term} stands for it. */
+    public record NonCommutingWrites(long term, FieldWrites writes) {}
 
     static List<Rerun.PriorPosition> listPositions(Map<Long, Long> positionsByTerm, int maxCount) {
         return positionsByTerm.entrySet().stream()

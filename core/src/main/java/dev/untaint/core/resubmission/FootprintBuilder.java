@@ -1,6 +1,7 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
@@ -8,9 +9,12 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +25,13 @@ final class FootprintBuilder {
     private final long requestId;
     private final LongArrayList childIds = new LongArrayList();
     private final Map<Long, Long> positionsByField = new LinkedHashMap<>();
+    private final Map<Long, Long> lastPositionsByField = new LinkedHashMap<>();
+    private final Set<Footprint.NonCommutingWrites> nonCommutingWrites = new LinkedHashSet<>();
+    private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
     private final Map<Long, Long> positionsByKey = new LinkedHashMap<>();
     private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
-    private boolean hasConflict;
 
     FootprintBuilder(
             SurvivorHistory history,
@@ -66,21 +72,38 @@ final class FootprintBuilder {
             if (op instanceof Op.Write write) {
                 addWrite(service, step, position, write, traits);
             } else if (op instanceof Op.Send send) {
-                childIds.add(send.childId());
+                addChild(step.request().createChild(send.childId()), send);
             }
         }
         effects.addStep(service, step);
+    }
+
+    private void addChild(RequestInfo child, Op.Send send) {
+        childIds.add(child.id());
+        Rerun rerun = child.rerun();
+        if (rerun == null
+                || child.isResubmitted()
+                || !rerun.listDescendants(rerun.requestSite()).isEmpty()) {
+            pairableChildren.add(new Rerun.PriorDescendant(
+                    child.id(),
+                    0,
+                    ByteSlice.computeHash(Terms.ofKey(send.service(), send.key()), send.handler()),
+                    Rerun.PriorEffect.computeDigest(send.input())));
+        }
     }
 
     private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, ServiceTraits traits) {
         long term = Terms.ofField(service, step.key(), write.field());
         Rerun rerun = step.request().rerun();
         long inheritedPosition = rerun == null ? 0 : rerun.findPosition(term);
-        long firstPosition =
-                positionsByField.merge(term, inheritedPosition > 0 ? inheritedPosition : position, Math::min);
-        long timeMillis = rerun == null ? step.timeMillis() : rerun.originalMillis();
+        positionsByField.merge(term, inheritedPosition > 0 ? inheritedPosition : position, Math::min);
+        lastPositionsByField.merge(
+                term, rerun != null && inheritedPosition > 0 ? rerun.findLastPosition(term) : position, Math::max);
         // Reading the key for every write also fills the cache, before a running request has to wait for it.
-        hasConflict |= history.getKeyWrites(service, step.key()).hasConflict(firstPosition, timeMillis, write, traits);
+        history.getKeyWrites(service, step.key())
+                .streamNonCommuting(write, traits)
+                .forEach(
+                        writes -> nonCommutingWrites.add(new Footprint.NonCommutingWrites(term, writes.removeNames())));
     }
 
     private boolean isTooLarge() {
@@ -94,7 +117,17 @@ final class FootprintBuilder {
     Footprint build() {
         if (isTooLarge()) {
             return new Footprint(
-                    requestId, null, null, new long[0], List.of(), List.of(), EffectFootprint.EMPTY, false, true);
+                    requestId,
+                    null,
+                    null,
+                    new long[0],
+                    List.of(),
+                    List.of(),
+                    EffectFootprint.EMPTY,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    true);
         }
         return new Footprint(
                 requestId,
@@ -104,7 +137,9 @@ final class FootprintBuilder {
                 Footprint.listPositions(positionsByField, Footprint.MAX_ENTRIES),
                 Footprint.listPositions(positionsByKey, Footprint.MAX_KEYS),
                 effects.build(),
-                hasConflict,
+                Footprint.listPositions(lastPositionsByField, Footprint.MAX_ENTRIES),
+                List.copyOf(nonCommutingWrites),
+                pairableChildren,
                 false);
     }
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The {@link FieldWrites} of one key, and the rule for a resubmitted request's write. Writes may be added in any order,
@@ -45,25 +46,30 @@ public final class KeyWrites {
         for (Op op : step.ops()) {
             if (op instanceof Op.Write write) {
                 long position = rerun == null ? stepPosition : findPosition(rerun, write.field());
+                long lastPosition = rerun == null
+                        ? position
+                        : Math.max(position, rerun.findLastPosition(Terms.ofField(keyTerm, write.field())));
                 addField(new FieldWrites(
                         write.field(),
                         FieldWrites.getKind(write),
                         position,
                         timeMillis,
-                        position == 0 ? timeMillis : 0));
+                        position == 0 ? timeMillis : 0,
+                        lastPosition,
+                        position));
             }
         }
     }
 
     /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
     public boolean hasConflict(Rerun rerun, Op.Write write, ServiceTraits traits) {
-        return hasConflict(findPosition(rerun, write.field()), rerun.originalMillis(), write, traits);
+        long position = findPosition(rerun, write.field());
+        return streamNonCommuting(write, traits).anyMatch(last -> last.isAfter(position, rerun.originalMillis()));
     }
 
-    boolean hasConflict(long originalPosition, long originalMillis, Op.Write write, ServiceTraits traits) {
+    Stream<FieldWrites> streamNonCommuting(Op.Write write, ServiceTraits traits) {
         return fields.getOrDefault(write.field(), Map.of()).values().stream()
-                .anyMatch(last -> last.isAfter(originalPosition, originalMillis)
-                        && !(traits.isCommutative(write) && last.kind().equals(FieldWrites.getKind(write))));
+                .filter(last -> !(traits.isCommutative(write) && last.kind().equals(FieldWrites.getKind(write))));
     }
 
     private long findPosition(Rerun rerun, String field) {

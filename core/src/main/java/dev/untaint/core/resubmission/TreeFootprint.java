@@ -4,6 +4,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,12 +23,14 @@ public final class TreeFootprint {
     private final Map<Long, Long> writePositions = new LinkedHashMap<>();
     private final Map<Long, Long> keyPositions = new LinkedHashMap<>();
     private final Map<Long, Long> inheritedPositions = new LinkedHashMap<>();
+    private final Map<Long, Long> lastPositions = new LinkedHashMap<>();
+    private final List<Footprint.NonCommutingWrites> nonCommutingWrites = new ArrayList<>();
+    private final List<Rerun.PriorDescendant> pairableDescendants = new ArrayList<>();
     private final TreeEffects effects = new TreeEffects();
     private final Set<Long> descendantIds = new LinkedHashSet<>();
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start rootStart;
     private long maxDelayMillis;
-    private boolean hasConflict;
     private boolean tooLarge;
 
     public TreeFootprint(long rootId) {
@@ -59,7 +62,9 @@ public final class TreeFootprint {
         }
         effects.addFootprint(footprint.requestId(), footprint.outputs());
         Arrays.stream(footprint.childIds()).forEach(descendantIds::add);
-        hasConflict |= footprint.hasConflict();
+        addLastPositions(footprint.lastPositions());
+        nonCommutingWrites.addAll(footprint.nonCommutingWrites());
+        pairableDescendants.addAll(footprint.pairableChildren());
         tooLarge = footprint.tooLarge()
                 || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
         return footprint.childIds();
@@ -69,6 +74,7 @@ public final class TreeFootprint {
         Rerun rerun = request.rerun();
         if (rerun != null) {
             addPositions(inheritedPositions, rerun.positions());
+            addLastPositions(rerun.lastPositions());
             if (request.id() == rootId) {
                 effects.inheritRerun(rerun);
             }
@@ -78,6 +84,10 @@ public final class TreeFootprint {
 
     private static void addPositions(Map<Long, Long> positionsByTerm, List<Rerun.PriorPosition> positions) {
         positions.forEach(prior -> positionsByTerm.merge(prior.term(), prior.position(), Math::min));
+    }
+
+    private void addLastPositions(List<Rerun.PriorPosition> positions) {
+        positions.forEach(prior -> lastPositions.merge(prior.term(), prior.position(), Math::max));
     }
 
     /** Returns the longest delay among the descendants that started. */
@@ -98,7 +108,7 @@ public final class TreeFootprint {
             reason = SkipReason.NOT_RESUBMITTABLE;
         } else if (isContained.test(start.request())) {
             reason = SkipReason.PRINCIPAL_CONTAINED;
-        } else if (hasConflict) {
+        } else if (hasConflict(start)) {
             reason = SkipReason.WRITE_CONFLICT;
         } else {
             return new Decision.Run(rootId, shardId, sender, createRerun(epoch, start));
@@ -106,16 +116,45 @@ public final class TreeFootprint {
         return new Decision.Skip(rootId, shardId, reason);
     }
 
-    private Rerun createRerun(int epoch, Footprint.Start start) {
+    /** Applies the rule of the shards' guards, so that only a write that arrives later can fail a step. */
+    private boolean hasConflict(Footprint.Start start) {
+        Map<Long, Long> positions = collectPositions();
+        return nonCommutingWrites.stream()
+                .anyMatch(other ->
+                        other.writes().isAfter(positions.getOrDefault(other.term(), 0L), getOriginalMillis(start)));
+    }
+
+    private static long getOriginalMillis(Footprint.Start start) {
+        Rerun earlier = start.request().rerun();
+        return earlier == null ? start.timeMillis() : earlier.originalMillis();
+    }
+
+    private Map<Long, Long> collectPositions() {
         Map<Long, Long> positions = new LinkedHashMap<>(writePositions);
         addPositions(positions, Footprint.listPositions(keyPositions, Footprint.MAX_KEYS));
         inheritedPositions.forEach((term, position) -> positions.merge(term, position, Math::min));
+        return positions;
+    }
+
+    private List<Rerun.PriorDescendant> listDescendants(Footprint.Start start) {
         Rerun earlier = start.request().rerun();
+        List<Rerun.PriorDescendant> descendants = new ArrayList<>(earlier == null ? List.of() : earlier.descendants());
+        for (Rerun.PriorDescendant child : pairableDescendants) {
+            descendants.add(new Rerun.PriorDescendant(
+                    child.id(), effects.findRequestSite(child.id()), child.targetDigest(), child.inputDigest()));
+        }
+        return descendants;
+    }
+
+    private Rerun createRerun(int epoch, Footprint.Start start) {
+        Map<Long, Long> positions = collectPositions();
+        Map<Long, Long> laterPositions = new LinkedHashMap<>(lastPositions);
+        laterPositions.entrySet().removeAll(positions.entrySet());
         return new Rerun(
                 epoch,
                 rootId,
                 Ids.NONE,
-                earlier == null ? start.timeMillis() : earlier.originalMillis(),
+                getOriginalMillis(start),
                 Footprint.listPositions(positions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
                 effects.listEffects(),
                 Ids.NONE,
@@ -123,6 +162,9 @@ public final class TreeFootprint {
                 List.copyOf(descendantIds),
                 effects.listDescendantSites(),
                 effects.findRequestSite(rootId),
-                List.of());
+                List.of(),
+                Footprint.listPositions(laterPositions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
+                listDescendants(start),
+                false);
     }
 }

@@ -6,6 +6,7 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,12 +17,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The requests of a run, with their steps, descendants and originals. Of a {@link Rerun}, it trusts two ids only. */
+/** The requests of a run, with their steps, descendants and originals. It checks what a {@link Rerun} claims. */
 final class RequestLineage {
     private final Map<Long, RequestInfo> requests = new LinkedHashMap<>();
     private final Map<Long, Integer> creationEpochs = new HashMap<>();
     private final Map<Long, List<DurableRecord>> steps = new HashMap<>();
     private final Map<Long, List<Long>> childIds = new HashMap<>();
+    private final Map<Long, ServiceKey> targets = new HashMap<>();
     private final Set<Long> senderIds = new HashSet<>();
     private final List<Closure> closures;
 
@@ -41,6 +43,7 @@ final class RequestLineage {
             for (Op op : step.ops()) {
                 if (op instanceof Op.Send send) {
                     addRequest(request.createChild(send.childId()), step);
+                    targets.put(send.childId(), new ServiceKey(send.service(), send.key()));
                     childIds.computeIfAbsent(request.id(), _ -> new ArrayList<>())
                             .add(send.childId());
                 }
@@ -117,8 +120,18 @@ final class RequestLineage {
         }
         Rerun rerun = current.rerun();
         if (rerun != null) {
-            listOriginals(rerun.originalId())
-                    .forEach(rootId -> listTree(rootId).stream().skip(1).forEach(ids::add));
+            // The rerun may narrow them down, but not omit the only one that had the descendant's key.
+            ServiceKey target = targets.get(current.id());
+            List<Long> claimedIds = current.listReplacedIds();
+            for (long rootId : listOriginals(rerun.originalId())) {
+                List<Long> priorIds = listTree(rootId).stream().skip(1).toList();
+                List<Long> sameKeyIds = priorIds.stream()
+                        .filter(id -> Objects.equals(targets.get(id), target))
+                        .toList();
+                priorIds.stream()
+                        .filter(id -> claimedIds.contains(id) || sameKeyIds.equals(List.of(id)))
+                        .forEach(ids::add);
+            }
         }
         return ids;
     }

@@ -44,12 +44,15 @@ final class RerunOrderCheck {
         model = run.model();
         this.lineage = lineage;
         this.report = report;
+        Set<Long> withdrawnIds = run.collectWithdrawnIds();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             listOps(List.of(durable))
                     .forEach(op -> opsByKey.computeIfAbsent(op.key, _ -> new ArrayList<>())
                             .add(op));
             Rerun rerun = step.request().rerun();
-            if (rerun != null && step.callPath().equals(Rerun.SENDER_PATH)) {
+            if (rerun != null
+                    && step.callPath().equals(Rerun.SENDER_PATH)
+                    && !withdrawnIds.contains(rerun.requestId())) {
                 startEpochsByOriginal.put(rerun.originalId(), step.epoch());
             }
         });

@@ -40,11 +40,12 @@ final class ResubmissionInvariant implements Invariant {
         RequestLineage lineage = new RequestLineage(run);
         RerunOrderCheck order = new RerunOrderCheck(run, lineage, report);
         Set<Long> originalIds = new HashSet<>();
+        Set<Long> withdrawnIds = run.collectWithdrawnIds();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             Rerun rerun = step.request().rerun();
             if (rerun != null && step.callPath().equals(Rerun.SENDER_PATH)) {
                 long originalId = rerun.originalId();
-                if (!originalIds.add(originalId)) {
+                if (!withdrawnIds.contains(rerun.requestId()) && !originalIds.add(originalId)) {
                     report.accept("request " + originalId + " ran again twice: " + durable);
                 }
                 if (!mayRunAgain(run, lineage, rerun, step.epoch())) {

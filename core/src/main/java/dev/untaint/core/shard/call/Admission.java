@@ -142,7 +142,7 @@ public final class Admission {
             parts.runner.redirect(call, context.topology.followSplits(context.info.id(), call.key));
         } else if (parts.handover.holdsCall(call)) {
             parked.add(call);
-        } else if (call.childDueMillis != 0 && call.stepCount == 0 && parts.effects.holds.holdsChild(call.request)) {
+        } else if (isHeldChild(call)) {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
         } else if (call.attempt != null && !call.attempt.loaded && !parts.resumption.loadJournal(call, call.attempt)) {
             parked.add(call);
@@ -164,6 +164,14 @@ public final class Admission {
         } else {
             startLookup(call);
         }
+    }
+
+    /** A resubmitted request that has started finishes like a client's, since its resubmission waits for it. */
+    private boolean isHeldChild(Call call) {
+        return call.childDueMillis != 0
+                && call.stepCount == 0
+                && !(call.request.isResubmitted() && call.attempt != null && call.attempt.repeated)
+                && parts.effects.holds.holdsChild(call.request);
     }
 
     /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */

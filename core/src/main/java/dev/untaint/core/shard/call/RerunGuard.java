@@ -94,7 +94,11 @@ final class RerunGuard {
         List<Rerun.ChildSite> childSites = new ArrayList<>();
         for (Op op : ops) {
             if (op instanceof Op.Send send) {
-                childSites.add(new Rerun.ChildSite(send.childId(), createNextSendSite(send)));
+                long site = createNextSendSite(send);
+                long inputDigest = Rerun.PriorEffect.computeDigest(send.input());
+                boolean inputChanged =
+                        rerun.listDescendants(site).stream().anyMatch(prior -> prior.inputDigest() != inputDigest);
+                childSites.add(new Rerun.ChildSite(send.childId(), site, inputChanged));
             }
         }
         childSites.removeIf(child -> !rerun.emitSites().contains(child.site()));

@@ -11,6 +11,7 @@ import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.resubmission.Candidate;
 import dev.untaint.core.resubmission.Decision;
@@ -18,7 +19,7 @@ import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.StoredSend;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +49,9 @@ public final class Resubmitter {
     private final SessionScope session;
     private final ShardContext context;
     private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
-    private final LongOpenHashSet runningIds = new LongOpenHashSet();
+
+    /** The version of the policy under which each running request was sent, or 0 if an earlier session sent it. */
+    private final Long2LongOpenHashMap policyVersionsByRunningId = new Long2LongOpenHashMap();
 
     /** The last fetch, which {@link #candidates} answer if {@link #answered}. */
     private StreamMessage.@Nullable FetchCandidates fetch;
@@ -69,7 +72,7 @@ public final class Resubmitter {
         for (StoredSend stored : state.sends().values()) {
             long childId = stored.send().childId();
             if (stored.getChild().isResubmitted() && Ids.getShardId(childId) == context.info.id()) {
-                runningIds.add(childId);
+                policyVersionsByRunningId.put(childId, 0);
             }
         }
     }
@@ -97,13 +100,30 @@ public final class Resubmitter {
     /** Follows the record that takes a resubmitted request, or a descendant of one, out of the outbox. */
     public void onEnded(RequestInfo request, Op.Send send, Outcome outcome) {
         Rerun rerun = Objects.requireNonNull(request.rerun());
-        ResubmissionResult result = request.isResubmitted()
-                ? new ResubmissionResult.Ran(rerun.originalId(), send.key(), send.handler(), request.id(), outcome)
-                : new ResubmissionResult.DescendantEnded(
-                        rerun.originalId(), send.key(), send.handler(), rerun.requestId(), request.id(), outcome);
+        ResubmissionResult result;
+        if (!request.isResubmitted()) {
+            result = new ResubmissionResult.DescendantEnded(
+                    rerun.originalId(), send.key(), send.handler(), rerun.requestId(), request.id(), outcome);
+        } else if (outcome == Outcome.PRINCIPAL_CONTAINED) {
+            // No handler can claim this outcome, so the inbox has withdrawn the request before its first step.
+            result = new ResubmissionResult.Skipped(
+                    rerun.originalId(), send.key(), send.handler(), ResubmissionResult.SkipReason.PRINCIPAL_CONTAINED);
+        } else {
+            result = new ResubmissionResult.Ran(rerun.originalId(), send.key(), send.handler(), request.id(), outcome);
+        }
         session.stream.appendAttached(createRecord(rerun.epoch(), result));
-        runningIds.remove(request.id());
+        policyVersionsByRunningId.remove(request.id());
         session.execute(this::processCandidates);
+    }
+
+    /**
+     * Returns whether this shard may have sent {@code request} before its principal was contained. One that it sent
+     * later is excluded as honest, and is held only until the group has confirmed that.
+     */
+    boolean precedesContainment(RequestInfo request) {
+        Containment containment = parts.policy.getPolicy().findContainment(request.principal());
+        return containment != null
+                && policyVersionsByRunningId.getOrDefault(request.id(), Long.MAX_VALUE) < containment.id();
     }
 
     private void processCandidates() {
@@ -124,7 +144,7 @@ public final class Resubmitter {
         while (!candidates.isEmpty() && hasCapacity() && processCandidate(candidates.getFirst(), order.epoch())) {
             candidates.removeFirst();
         }
-        if (candidates.isEmpty() && runningIds.isEmpty()) {
+        if (candidates.isEmpty() && policyVersionsByRunningId.isEmpty()) {
             fetchCandidates(policy, nowMillis);
         }
         session.stream.flush();
@@ -163,7 +183,8 @@ public final class Resubmitter {
                                 skip.originalId(), candidate.key(), candidate.handler(), skip.reason())));
                 yield true;
             }
-            case Decision.Run run -> permits >= 1 && runningIds.size() < MAX_RUNNING && sendRequest(candidate, run);
+            case Decision.Run run ->
+                permits >= 1 && policyVersionsByRunningId.size() < MAX_RUNNING && sendRequest(candidate, run);
         };
     }
 
@@ -207,7 +228,7 @@ public final class Resubmitter {
                 session.clock.createTimestamp(timeMillis),
                 StepDetails.create(keyedRun)));
         parts.outbox.add(new StoredSend(sender, shardEpoch, send, keyedRun), position);
-        runningIds.add(requestId);
+        policyVersionsByRunningId.put(requestId, parts.policy.getPolicy().version());
         permits--;
         return true;
     }

@@ -313,7 +313,8 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         setWaiting(entry, null);
         getRoute(entry).backlog.onConsumed();
         if (outcome != Outcome.OK) {
-            context.count(outcome == Outcome.REQUEST_UNDONE ? Counter.CHILDREN_DROPPED : Counter.CHILDREN_FAILED);
+            boolean dropped = outcome == Outcome.REQUEST_UNDONE || outcome == Outcome.PRINCIPAL_CONTAINED;
+            context.count(dropped ? Counter.CHILDREN_DROPPED : Counter.CHILDREN_FAILED);
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
         if (outcome.isInterruption()) {
