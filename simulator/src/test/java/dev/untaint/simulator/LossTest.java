@@ -1,5 +1,7 @@
 package dev.untaint.simulator;
 
+import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.history.History;
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FIELD;
@@ -280,6 +282,45 @@ class LossTest {
     }
 
     @Test
+    void lostMoveRevivesNoEarlierCopyOfTheStream() {
+        scenario.runCommand(FORGER, B, set(999), new Instruction.Emit(EffectType.PAYOUT, 15_000));
+        moveStreamOfB(0);
+        runRepair(10_000, 1);
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        moveStreamOfB(1);
+        scenario.runFor(2_000);
+
+        old.restore();
+        assertStopped(B, 1);
+        old.acceptLoss();
+
+        scenario.waitUntilServing(B);
+        scenario.runCommand(USER, B, add(1));
+        scenario.runCommand(FORGER, B, add(7));
+        runRepair(1_000, 2);
+        assertValue(B, 1);
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).isEmpty();
+    }
+
+    @Test
+    void lostMoveHidesTheRecordsInItsSource() {
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        moveStreamOfB(0);
+        scenario.runFor(2_000);
+
+        old.restore();
+        scenario.runFor(5_000);
+        old.acceptLoss();
+        scenario.runFor(5_000);
+
+        History history = Objects.requireNonNull(cluster.getGroupLog(1).findLeader()).getStateMachine().getHistory();
+        List<StoredRecord> records = new ArrayList<>();
+        history.scan(0, history.getEndOffset(), records::add);
+        assertThat(records).isEmpty();
+        assertValue(B, 10);
+    }
+
+    @Test
     void splitInProgressForgetsWhatItsSourceHasLost() {
         List<ServiceKey> keys = IntStream.range(0, 8)
                 .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
@@ -349,6 +390,11 @@ class LossTest {
     private void assertSetAside(ServiceKey key, long expected) {
         assertThat(readStoredValue(Objects.requireNonNull(getStore(key).findSetAsideCopy()), key))
                 .isEqualTo(new Value.Int(expected));
+    }
+
+    private void moveStreamOfB(int group) {
+        submit(new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(1, group)));
+        scenario.waitUntil("the move is complete", () -> !cluster.getDurableState().hasTransfer());
     }
 
     private void runRepair(long windowMillis, int expectedEpoch) {

@@ -55,8 +55,13 @@ sealed interface GroupCommand {
     /** A command for the {@link GroupLayout}. */
     sealed interface LayoutCommand extends GroupCommand {}
 
+    /** Earlier releases applied it without {@code appliesLostMoves}, and their later commands depend on that. */
     @Tag(30)
-    record FollowLayout(LayoutState layout) implements LayoutCommand {}
+    record FollowLayout(LayoutState layout, @Since(5) boolean appliesLostMoves) implements LayoutCommand {
+        FollowLayout(LayoutState layout) {
+            this(layout, true);
+        }
+    }
 
     /** The commit point of the handover of {@code sequence}, unless that is aborted already. */
     @Tag(31)

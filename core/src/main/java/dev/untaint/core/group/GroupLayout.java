@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LayoutState.Transfer;
@@ -102,7 +103,7 @@ final class GroupLayout {
 
     void apply(GroupCommand.LayoutCommand command) {
         switch (command) {
-            case GroupCommand.FollowLayout(LayoutState next) -> followLayout(next);
+            case GroupCommand.FollowLayout(LayoutState next, boolean appliesLostMoves) -> followLayout(next, appliesLostMoves);
             case GroupCommand.AbortHandover(long sequence) -> {
                 if (isUndecided(sequence)) {
                     abortedSequence = sequence;
@@ -121,7 +122,7 @@ final class GroupLayout {
         }
     }
 
-    private void followLayout(LayoutState next) {
+    private void followLayout(LayoutState next, boolean appliesLostMoves) {
         if (next.sequence() <= followed.sequence()) {
             return;
         }
@@ -130,7 +131,11 @@ final class GroupLayout {
         followed = next;
         if (next.changes().size() > topology.getVersion()) {
             next.changes().stream().skip(topology.getVersion()).forEach(this::hideKeysOfLostSplit);
-            setTopology(topology.withChanges(next.changes()));
+            Topology nextTopology = topology.withChanges(next.changes());
+            if (appliesLostMoves) {
+                topology.getShards().forEach(shard -> applyLostMove(shard, nextTopology.findShard(shard.id())));
+            }
+            setTopology(nextTopology);
         }
         if (previous == null || transfer == null || previous.id() != transfer.id()) {
             seal = null;
@@ -138,6 +143,23 @@ final class GroupLayout {
             if (transfer != null && transfer.change().group() == group) {
                 startCopy(0, CopyCursor.START);
             }
+        }
+    }
+
+    /** The source or the target of a move learns of it from the coordinator only if its log has lost the handover. */
+    private void applyLostMove(ShardInfo before, @Nullable ShardInfo after) {
+        int shardId = before.id();
+        boolean isHeld = after != null && after.group() == group;
+        if (before.group() == group && !isHeld) {
+            streams.put(shardId, getStoredStream(shardId));
+        } else if (before.group() != group && isHeld && streams.containsKey(shardId)) {
+            // The records from before the stream moved away lack the repairs since, so it starts empty.
+            int streamId = NodeIds.MAX_SHARDS + copyCount++;
+            history.registerStream(streamId, before.service());
+            streams.put(shardId, new StoredStream(shardId, streamId, 0, 0, 0, 0));
+            state.putStream(StreamState.createEmpty(shardId)
+                    .withLoss(state.getLineage().getAcceptance().timeMillis()));
+            state.getStreamLineages().put(shardId, Lineage.INITIAL);
         }
     }
 

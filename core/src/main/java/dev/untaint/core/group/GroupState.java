@@ -344,7 +344,8 @@ final class GroupState {
         }
         PreparedRepair last = committed.getLast();
         boolean unfinished = last.shardsWithWork().stream()
-                .anyMatch(shardId -> getStream(shardId).summary().finishedEpoch()
+                .filter(layout::holdsStream)
+.anyMatch(shardId -> getStream(shardId).summary().finishedEpoch()
                         < last.closure().epoch());
         return unfinished ? last : null;
     }
