@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -32,11 +35,18 @@ final class DurableImage {
         private byte[] content = new byte[0];
         private Map<String, Inode> entries = Map.of();
 
+        /** The names that a failed fsync has marked as clean without storing them. */
+        private final Set<String> droppedNames = new HashSet<>();
+
+        private final Set<String> dirtyNames = new HashSet<>();
+
         void markDirty(long position, long byteCount) {
             dirtyPages.set((int) (position / PAGE_BYTES), (int) Math.ceilDiv(position + byteCount, PAGE_BYTES));
         }
 
         void dropDirtyPages() {
+            droppedNames.addAll(dirtyNames);
+            dirtyNames.clear();
             dirtyPages.clear();
         }
 
@@ -78,6 +88,14 @@ final class DurableImage {
         registerInode(path, new Inode());
     }
 
+    void markNameDirty(Path path) throws IOException {
+        if (!path.equals(root)) {
+            Inode parent = getInode(Objects.requireNonNull(path.getParent()));
+            parent.dirtyNames.add(String.valueOf(path.getFileName()));
+            parent.droppedNames.remove(String.valueOf(path.getFileName()));
+        }
+    }
+
     void syncInode(Inode inode, Path path) throws IOException {
         if (inode.link != null) {
             inode.storePages(inode.link, _ -> true);
@@ -89,7 +107,11 @@ final class DurableImage {
                 entries.put(String.valueOf(child.getFileName()), getInode(child));
             }
         }
+        for (String name : inode.droppedNames) {
+            entries.computeIfPresent(name, (_, _) -> inode.entries.get(name));
+        }
         inode.entries = entries;
+        inode.dirtyNames.clear();
     }
 
     /** Of what is not guaranteed, it keeps either nothing, or all names and sizes with a random half of the pages. */

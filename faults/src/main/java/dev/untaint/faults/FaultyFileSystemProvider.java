@@ -140,6 +140,10 @@ public final class FaultyFileSystemProvider extends FilterFileSystemProvider {
     private void changeDirectory(Path path, Change change) throws IOException {
         runOperation(FileOperation.CHANGE_DIRECTORY, path, _ -> {
             change.run();
+            FaultyDisk disk = FaultyDisk.findDisk(toDelegate(path));
+            if (disk != null) {
+                disk.image.markNameDirty(toDelegate(path));
+            }
             return true;
         });
     }

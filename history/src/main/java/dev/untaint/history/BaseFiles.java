@@ -1,5 +1,8 @@
 package dev.untaint.history;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Options;
 import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,7 +63,17 @@ final class BaseFiles {
         return new Manifest.BaseFile(path.getFileName().toString(), Files.size(path), checksum);
     }
 
-    private static boolean isTableFile(Path path) {
+    static void verifyTableFile(Path path) {
+        try (Options options = BaseStoreOptions.create();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(path.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException error) {
+            throw new CorruptHistoryException("cannot verify " + path + ": " + error.getMessage());
+        }
+    }
+
+    static boolean isTableFile(Path path) {
         return path.toString().endsWith(".sst");
     }
 

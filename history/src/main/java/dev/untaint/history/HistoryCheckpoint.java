@@ -1,5 +1,6 @@
 package dev.untaint.history;
 
+import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,21 @@ public final class HistoryCheckpoint {
         } finally {
             snapshotter.unpinOffset();
             catalog.unpinOffsets();
+        }
+    }
+
+    /**
+     * Throws {@link CorruptHistoryException} if {@code file} is a data, index or table file with a wrong checksum.
+     * Those are written long before the checkpoint that links them.
+     */
+    public static void verifyFile(Path file) throws IOException {
+        String name = file.toString();
+        if (BaseFiles.isTableFile(file)) {
+            BaseFiles.verifyTableFile(file);
+        } else if (name.endsWith("." + DataFile.EXTENSION) || name.endsWith("." + IndexRun.EXTENSION)) {
+            try (MappedFile mapped = MappedFile.open(file, _ -> {})) {
+                mapped.scrub(0, mapped.getBodyBytes());
+            }
         }
     }
 

@@ -68,6 +68,20 @@ class CorruptionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"*.data", "*.index", "*.sst"})
+    void verificationOfACheckpointFindsAFlippedBit(String glob) throws IOException {
+        try (HistoryPair pair = new HistoryPair(directory, 6, HistoryPair.SMALL_FILES)) {
+            Path file = selectFile(writeCheckpointWithBase(pair).directory(), glob, pair.random);
+            pair.close();
+            HistoryCheckpoint.verifyFile(file);
+
+            flipBit(file, 10);
+
+            assertThatThrownBy(() -> HistoryCheckpoint.verifyFile(file)).isInstanceOf(CorruptHistoryException.class);
+        }
+    }
+
     @Test
     void scrubFindsDamageThatNobodyReads() throws IOException {
         try (HistoryPair pair = new HistoryPair(directory, 3, HistoryPair.SMALL_FILES)) {

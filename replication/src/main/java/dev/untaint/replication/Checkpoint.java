@@ -13,4 +13,10 @@ public interface Checkpoint {
      * state machine and its working directory are replaced.
      */
     void writeTo(Path directory) throws IOException;
+
+    /**
+     * Throws unless {@code file}, which {@link #writeTo} has added and the previous checkpoint lacks, matches its own
+     * checksums. It follows the file's digest and parity, which would otherwise preserve a corrupt page for good.
+     */
+    default void verifyFile(Path file) throws IOException {}
 }

@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -131,9 +132,10 @@ final class CheckpointStore {
             return;
         }
         try {
-            CheckpointManifest manifest = readManifest(found.get());
-            Path stateDirectory = Files.createDirectories(getStateDirectory(found.get()));
-            // Its publication may have stopped before the fsync, and the log is about to be cut to match it.
+            Path checkpointDirectory = DurableFiles.rewriteName(found.get());
+            CheckpointManifest manifest = readManifest(checkpointDirectory);
+            Path stateDirectory = Files.createDirectories(getStateDirectory(checkpointDirectory));
+            // Its publication may have failed at or before the fsync, and the log is about to be cut to match it.
             DurableFiles.syncPath(directory);
             newest = manifest;
             for (CheckpointManifest.StateFile file : manifest.files()) {
@@ -161,7 +163,7 @@ final class CheckpointStore {
                 Files.createDirectory(getStateDirectory(DurableFiles.recreateDirectory(stagingDirectory)));
         try {
             checkpoint.writeTo(stateDirectory);
-            publishCheckpoint(stagingDirectory, new CheckpointManifest(lastEntry, syncAndDigestFiles(stateDirectory)));
+            publishCheckpoint(stagingDirectory, new CheckpointManifest(lastEntry, syncAndDigestFiles(checkpoint, stateDirectory)));
             parity.retainFiles(newest, getStateDirectory(getDirectory(newest)));
         } finally {
             FileUtils.deleteFully(stagingDirectory);
@@ -175,7 +177,7 @@ final class CheckpointStore {
         for (Path subdirectory : DurableFiles.findPaths(getStateDirectory(staged), BasicFileAttributes::isDirectory)) {
             DurableFiles.syncPath(subdirectory);
         }
-        DurableFiles.syncPath(DurableFiles.getParent(Files.createDirectories(directory)));
+        DurableFiles.createDirectories(directory);
         DurableFiles.publishPath(staged, getDirectory(manifest));
         List<Path> obsolete = new ArrayList<>(DurableFiles.listChildren(directory));
         obsolete.remove(getDirectory(manifest));
@@ -202,7 +204,7 @@ final class CheckpointStore {
     }
 
     /** Skips the hard links to files of the previous checkpoint, which are already fsynced and hashed. */
-    private List<CheckpointManifest.StateFile> syncAndDigestFiles(Path stateDirectory) throws IOException {
+    private List<CheckpointManifest.StateFile> syncAndDigestFiles(Checkpoint checkpoint, Path stateDirectory) throws IOException {
         Path previousDirectory = getStateDirectory(getDirectory(newest));
         Map<String, CheckpointManifest.StateFile> previousFiles = new HashMap<>();
         newest.files().forEach(file -> previousFiles.put(file.name(), file));
@@ -214,9 +216,19 @@ final class CheckpointStore {
             if (file == null || !Files.exists(previousPath) || !Files.isSameFile(path, previousPath)) {
                 DurableFiles.syncPath(path);
                 file = new CheckpointManifest.StateFile(name, Files.size(path), parity.addFile(path));
+                verifyFile(checkpoint, path);
             }
             files.add(file);
         }
         return files;
+    }
+
+    private static void verifyFile(Checkpoint checkpoint, Path file) throws IOException {
+        try {
+            checkpoint.verifyFile(file);
+        } catch (CorruptStateException | CorruptHistoryException corruption) {
+            // Without the cause, which would start a repair of the previous checkpoint. A restart writes the file again.
+            throw new IOException("a new file is corrupt: " + corruption.getMessage());
+        }
     }
 }

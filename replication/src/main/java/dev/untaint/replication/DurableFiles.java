@@ -19,6 +19,9 @@ import org.apache.ratis.util.FileUtils;
 
 /** Operations on a replica's directory. What they create or rename survives a power loss once they have returned. */
 public final class DurableFiles {
+    /** Ends the name that a path has in the middle of {@link #rewriteName}. */
+    static final String RENAME_SUFFIX = ".renamed";
+
     private DurableFiles() {}
 
     /** Fsyncs a file or a directory. */
@@ -35,9 +38,34 @@ public final class DurableFiles {
         syncPath(getParent(target));
     }
 
-    /** Creates {@code directory} and its ancestors. Existing ones are fsynced too: their creator may have failed. */
+    /**
+     * Renames {@code path} away and back, and returns it without {@link #RENAME_SUFFIX}, with which a crash may have
+     * left it. After a failed fsync of its directory, only such a change makes the next fsync store its name.
+     */
+    static Path rewriteName(Path path) throws IOException {
+        String name = String.valueOf(path.getFileName()).replace(RENAME_SUFFIX, "");
+        Path renamed = Files.move(path, path.resolveSibling(name + RENAME_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+        return Files.move(renamed, path.resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /**
+     * Creates {@code directory} and its ancestors. Existing ones are fsynced too: their creator may have crashed. After
+     * a failure the new ones are deleted, so that a retry does not rely on a second fsync.
+     */
     static void createDirectories(Path directory) throws IOException {
-        Path created = Files.createDirectories(directory).toRealPath();
+        List<Path> missing = Stream.iterate(directory.toAbsolutePath(), Files::notExists, DurableFiles::getParent)
+                .toList();
+        try {
+            syncAncestors(Files.createDirectories(directory).toRealPath());
+        } catch (IOException error) {
+            for (Path path : missing) {
+                Files.deleteIfExists(path);
+            }
+            throw error;
+        }
+    }
+
+    private static void syncAncestors(Path created) throws IOException {
         Object device = Files.getAttribute(created, "unix:dev");
         for (Path parent = created.getParent();
                 parent != null && Files.getAttribute(parent, "unix:dev").equals(device);

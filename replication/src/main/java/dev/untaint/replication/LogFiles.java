@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LogFiles {
     private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
-    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
+    private static final Pattern SEGMENT_NAME = Pattern.compile(
+            "log_(?:inprogress_)?(\\d+)(?:-(\\d+))?(?:" + Pattern.quote(DurableFiles.RENAME_SUFFIX) + ")?");
 
     private final ReplicaOptions options;
     private final Path storageDirectory;
@@ -89,6 +90,9 @@ final class LogFiles {
 
     /** Keeps the longest valid log that continues {@code checkpointEntry}, and returns the replica's last entry. */
     TermIndex repairLog(TermIndex checkpointEntry) throws IOException {
+        for (Segment segment : listSegments()) {
+            DurableFiles.rewriteName(segment.path());
+        }
         List<Segment> segments = listSegments();
         if (segments.isEmpty()) {
             return checkpointEntry;

@@ -1,7 +1,6 @@
 package dev.untaint.replication;
 
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -42,11 +41,8 @@ final class Quarantine {
      */
     void addFile(Path file, boolean isTorn) throws IOException {
         Path target = createTarget(file, isTorn ? TORN_SUFFIX : "");
-        try {
-            Files.createLink(target, file);
-        } catch (FileAlreadyExistsException _) {
-            // An earlier attempt failed after this step.
-        }
+        Files.deleteIfExists(target); // The fsync of an earlier attempt may have failed.
+        Files.createLink(target, file);
         DurableFiles.syncPath(directory);
     }
 

@@ -420,6 +420,9 @@ final class ReplicaSupervisor implements RaftReplica {
                     throw new IOException("another replica is corrupt too: " + corruption.getMessage(), corruption);
                 }
                 if (Collections.frequency(healths, PeerStatus.Health.CAUGHT_UP) == ReplicaOptions.REPLICA_COUNT - 1) {
+                    if (repairer.repairCheckpoint(corruption)) {
+                        return; // The peers were not running at the first attempt.
+                    }
                     context.logFiles().setLogAside();
                     context.checkpoints().setAside(quarantine);
                     transfer.deleteAll();

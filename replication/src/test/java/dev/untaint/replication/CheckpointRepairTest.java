@@ -59,6 +59,23 @@ class CheckpointRepairTest {
     }
 
     @Test
+    void fileThatIsCorruptBeforeItsFirstCheckpointIsWrittenAgain() throws IOException {
+        group.assertConverges();
+        for (TestReplica replica : group.getReplicas()) {
+            replica.getMachine().corruptNextFile();
+
+            assertThat(replica.getLog().createCheckpoint())
+                    .failsWithin(TestGroup.TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("a new file is corrupt");
+        }
+
+        group.stopAll();
+        group.startAll();
+        group.assertConverges();
+    }
+
+    @Test
     void allReplicasRepairDifferentFilesAndTheSameOne() throws IOException {
         group.stopAll();
         for (TestReplica replica : group.getReplicas()) {
@@ -77,6 +94,19 @@ class CheckpointRepairTest {
             loseFile(replica, listStateFiles(replica).get(replica.getIndex()));
         }
         group.startAll();
+        group.assertConverges();
+    }
+
+    @Test
+    void replicaThatStartsFirstCopiesItsLostFileOnceThePeersRun() throws IOException {
+        group.stopAll();
+        TestReplica first = group.getReplicas().getFirst();
+        loseFile(first, listStateFiles(first).getFirst());
+        group.start(first);
+        TestGroup.waitUntil("the failed repair", () -> first.getLog().getProblem().contains("to rebuild this one"));
+
+        group.startAll();
+
         group.assertConverges();
     }
 

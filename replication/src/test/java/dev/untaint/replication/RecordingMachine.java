@@ -23,6 +23,7 @@ final class RecordingMachine implements CheckpointedStateMachine {
     private int sealedIdCount;
     private volatile long leaderTerm;
     private volatile boolean shouldFailNextApply;
+    private volatile boolean shouldCorruptNextFile;
     private volatile boolean isLeaderIdle;
     private volatile boolean isSuspended;
     private volatile boolean isReadyToLead = true;
@@ -33,7 +34,7 @@ final class RecordingMachine implements CheckpointedStateMachine {
         assertThat(workingDirectory).isEmptyDirectory();
         if (checkpointDirectory != null) {
             for (Path file : linkFiles(checkpointDirectory, workingDirectory)) {
-                readIds(file);
+                ids.addAll(readIds(file));
             }
         }
         sealedIdCount = ids.size();
@@ -56,6 +57,10 @@ final class RecordingMachine implements CheckpointedStateMachine {
     /** Returns 0 on a follower. */
     long getLeaderTerm() {
         return leaderTerm;
+    }
+
+    void corruptNextFile() {
+        shouldCorruptNextFile = true;
     }
 
     void failNextApply() {
@@ -106,11 +111,22 @@ final class RecordingMachine implements CheckpointedStateMachine {
         content.putLong(computeChecksum(content.array()));
         Path file = workingDirectory.resolve("ids-%012d".formatted(sealedIdCount));
         sealedIdCount = ids.size();
-        return directory -> {
-            if (content.capacity() > Long.BYTES) {
-                Files.write(file, content.array());
+        return new Checkpoint() {
+            @Override
+            public void writeTo(Path directory) throws IOException {
+                if (content.capacity() > Long.BYTES) {
+                    Files.write(file, content.array());
+                    if (shouldCorruptNextFile) {
+                        TestReplica.flipBit(file, 3);
+                    }
+                }
+                linkFiles(workingDirectory, directory);
             }
-            linkFiles(workingDirectory, directory);
+
+            @Override
+            public void verifyFile(Path added) throws IOException {
+                readIds(added);
+            }
         };
     }
 
@@ -119,7 +135,8 @@ final class RecordingMachine implements CheckpointedStateMachine {
         assertThat(leaderTerm).isZero();
     }
 
-    private void readIds(Path file) throws IOException {
+    private static List<Long> readIds(Path file) throws IOException {
+        List<Long> ids = new ArrayList<>();
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
         while (content.remaining() > Long.BYTES) {
             ids.add(content.getLong());
@@ -127,6 +144,7 @@ final class RecordingMachine implements CheckpointedStateMachine {
         if (content.getLong() != computeChecksum(content.array())) {
             throw new CorruptStateException("checksum mismatch in " + file);
         }
+        return ids;
     }
 
     private static long computeChecksum(byte[] content) {

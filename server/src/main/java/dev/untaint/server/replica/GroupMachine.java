@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.history.HistoryCheckpoint;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.group.GroupSnapshot;
@@ -94,9 +95,17 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     public Checkpoint captureCheckpoint() {
         GroupSnapshot snapshot = machine.createSnapshot();
         var historyCheckpoint = history.captureCheckpoint();
-        return directory -> {
-            historyCheckpoint.writeTo(directory);
-            files.write(directory, snapshot);
+        return new Checkpoint() {
+            @Override
+            public void writeTo(Path directory) throws IOException {
+                historyCheckpoint.writeTo(directory);
+                files.write(directory, snapshot);
+            }
+
+            @Override
+            public void verifyFile(Path file) throws IOException {
+                HistoryCheckpoint.verifyFile(file);
+            }
         };
     }
 
