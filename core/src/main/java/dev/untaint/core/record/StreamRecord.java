@@ -193,5 +193,9 @@ public sealed interface StreamRecord {
     @Tag(56)
     record RequestInterrupted(ChildSummary request, String reason) implements StreamRecord {}
 
+    /** The next step of a child request's call has been started {@code attemptCount} times without ending. */
+    @Tag(57)
+    record StepAttempted(long requestId, String callPath, String key, int attemptCount) implements StreamRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

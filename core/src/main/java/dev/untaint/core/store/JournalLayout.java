@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * | KEYED_EFFECT      | first run's id | key's hash | effect id | run's id |
  *                                                                          KeyedEffect that the run emitted or paired
  * | UNREVERSED_EFFECT | effect id |                                        key; until it is cancelled or compensated
+ * | OPEN_STEP         | request id | call path |                           key, attempt count; until the step ends
  * </pre>
  *
  * <p>A resubmitted request, and each of its descendants, also has its pairings as a first run of its own.
@@ -41,7 +42,8 @@ public final class JournalLayout {
             Table.CALL_STEP,
             Table.IDEMPOTENCY_KEY,
             Table.KEYED_EFFECT,
-            Table.UNREVERSED_EFFECT);
+            Table.UNREVERSED_EFFECT,
+            Table.OPEN_STEP);
     private static final Codec<String> KEY_CODEC = Codecs.get(String.class);
 
     private JournalLayout() {}
@@ -103,6 +105,22 @@ public final class JournalLayout {
         for (int index = 0; call.output() == null && index < call.recordCount(); index++) {
             sink.accept(createStepKey(requestId, callPath, index));
         }
+    }
+
+    /** Only for the value of an entry of {@link Table#OPEN_STEP}, whose key has the form of {@link #createCallKey}. */
+    public static int parseAttemptCount(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        reader.skipBytes();
+        return (int) reader.readUnsigned();
+    }
+
+    static Mutation createOpenStep(StreamRecord.StepAttempted step) {
+        ByteWriter value = new ByteWriter();
+        value.writeString(step.key());
+        value.writeUnsigned(Math.max(0, step.attemptCount()));
+        return new Mutation(
+                appendPath(Table.OPEN_STEP.createKey(step.requestId()), step.callPath()),
+                step.attemptCount() == 0 ? null : value.toByteArray());
     }
 
     static void addStep(StreamRecord.Step step, Consumer<Mutation> sink) {

@@ -72,6 +72,7 @@ public final class StoreLayout {
             case StreamRecord.RequestInterrupted(ChildSummary request, String reason) ->
                 sink.accept(new Mutation(
                         Table.INTERRUPTED.createKey(request.id()), new InterruptedRequest(request, reason).encode()));
+            case StreamRecord.StepAttempted step -> sink.accept(JournalLayout.createOpenStep(step));
             case StreamRecord.TimestampsReserved(long limitMillis) ->
                 sink.accept(createNumber(Table.CLOCK, CLOCK_LIMIT_MILLIS, limitMillis));
             case StreamRecord.CodeDeployed(long timestamp, String version) ->

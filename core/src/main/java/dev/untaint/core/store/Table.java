@@ -25,6 +25,7 @@ public enum Table {
     IDEMPOTENCY_KEY('K'),
     KEYED_EFFECT('Y'),
     UNREVERSED_EFFECT('X'),
+    OPEN_STEP('N'),
     /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */
     CLOCK('L'),
     /** By the timestamp of its deployment: a version of the service, in UTF-8. */

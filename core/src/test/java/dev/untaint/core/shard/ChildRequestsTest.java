@@ -10,6 +10,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.Counter;
+import dev.untaint.core.step.StepContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -143,13 +144,90 @@ class ChildRequestsTest extends ShardFixture {
                 .containsExactly(Outcome.OK, true);
     }
 
+    @Test
+    void childWhoseStepAlwaysTimesOutIsStoppedAndRecordsItsReads() {
+        service.define("hang", step -> {
+            step.get("n");
+            return null;
+        });
+        var delivery = createChildDelivery("k", "hang");
+        for (int count = 0; count < 6; count++) {
+            assertThat(takeMessages(CallMessage.ChildEnded.class)).isEmpty();
+            receiveFromRemote(delivery);
+            advance(10_500);
+        }
+        assertThat(takeMessage(CallMessage.ChildEnded.class).interruptionReason())
+                .contains("timed out");
+        assertThat(getSteps())
+                .singleElement()
+                .satisfies(step -> assertThat(step.ops()).hasSize(1));
+    }
+
+    @Test
+    void childThatEndsEachProcessIsStoppedAndNoOther() {
+        List<String> crashes = new ArrayList<>();
+        service.define("crash", _ -> {
+            crashes.add("out of memory");
+            return null;
+        });
+        // Its step is open whenever the other one runs beside it.
+        List<StepContext> slowSteps = new ArrayList<>();
+        service.define("slow", step -> {
+            step.add("n", 1);
+            slowSteps.add(step);
+            return null;
+        });
+        var harmful = createChildDelivery("h", "crash");
+        var harmless = createChildDelivery("k", "slow");
+        List<CallMessage.ChildEnded> ends = new ArrayList<>();
+        for (int round = 0; round < 10 && ends.size() < 2; round++) {
+            int crashCount = crashes.size();
+            slowSteps.clear();
+            for (var delivery : List.of(harmful, harmless)) {
+                if (ends.stream()
+                        .noneMatch(end -> end.childId() == delivery.request().id())) {
+                    receiveFromRemote(delivery);
+                }
+            }
+            advance(100);
+            if (crashes.size() == crashCount) {
+                slowSteps.forEach(step -> step.end(DONE));
+                advance(100);
+            }
+            ends.addAll(takeMessages(CallMessage.ChildEnded.class));
+            crashAfterNextAppend();
+        }
+
+        assertThat(crashes).hasSize(5);
+        assertThat(ends)
+                .extracting(CallMessage.ChildEnded::outcome)
+                .containsExactly(Outcome.OUTCOME_UNKNOWN, Outcome.OK);
+        assertValue("k", 1);
+        process.skipMillis(3_600_000);
+        crashAfterNextAppend();
+        advance(301_000);
+        assertThat(countJournalEntries()).isZero();
+    }
+
     private PendingResponse send(long delayMillis) {
         service.define("send", step -> createReturn(step.send("remote", "r", "increment", NO_INPUT, delayMillis)));
         return submit("k", "send");
     }
 
     private CallMessage.Deliver createDelivery() {
+        return createDelivery(createRemoteRequest(false), "k", "increment");
+    }
+
+    private CallMessage.Deliver createChildDelivery(String key, String handler) {
+        return createDelivery(
+                createRemoteRequest(false)
+                        .createChild(createRemoteRequest(false).id()),
+                key,
+                handler);
+    }
+
+    private CallMessage.Deliver createDelivery(RequestInfo request, String key, String handler) {
         long now = process.getWallMillis();
-        return new CallMessage.Deliver(createRemoteRequest(false), 0, "k", "increment", NO_INPUT, now, now, 0, null);
+        return new CallMessage.Deliver(request, 0, key, handler, NO_INPUT, now, now, 0, null);
     }
 }

@@ -22,12 +22,12 @@ import tools.jackson.core.JacksonException;
 final class CallGroup implements ParallelCalls {
     private final HandlerThread thread;
     private final CallMemory.Account memory;
-    private final boolean inChildRequest;
+    private final boolean resumable;
     private List<CallTarget> targets = new ArrayList<>(1);
     private List<PendingCall<?>> pendingCalls = new ArrayList<>(1);
 
-    CallGroup(HandlerThread thread, CallMemory.Account memory, boolean inChildRequest) {
-        this.inChildRequest = inChildRequest;
+    CallGroup(HandlerThread thread, CallMemory.Account memory, boolean resumable) {
+        this.resumable = resumable;
         this.memory = memory;
         this.thread = thread;
     }
@@ -98,8 +98,8 @@ final class CallGroup implements ParallelCalls {
         try {
             return JsonCodec.decode(output.body(), handler.outputType());
         } catch (JacksonException e) {
-            if (inChildRequest) {
-                // The callee may have been deployed first. An exception could be caught, or would fail the child.
+            if (resumable) {
+                // The callee may have been deployed first. An exception could be caught, or would fail the request.
                 thread.suspend(
                         new StepResult.Defer("this version cannot parse the output of handler '%s' of service '%s'"
                                 .formatted(handler.name(), handler.service())));

@@ -199,7 +199,7 @@ final class HandlerContext implements CommandContext {
     }
 
     private CallGroup createCallGroup() {
-        return new CallGroup(thread, memory, isInChildRequest());
+        return new CallGroup(thread, memory, invocation.resumable());
     }
 
     private boolean isInChildRequest() {

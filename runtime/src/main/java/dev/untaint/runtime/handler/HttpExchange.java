@@ -200,7 +200,9 @@ final class HttpExchange<T> {
     private static boolean isCausedByOutage(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_DEPTH)
-                .anyMatch(cause -> cause instanceof IOException || cause instanceof TimeoutException);
+                .anyMatch(cause -> cause instanceof IOException
+                        || cause instanceof TimeoutException
+                        || (cause instanceof UntaintException refusal && refusal.code() == ErrorCode.UNAVAILABLE));
     }
 
     /** Runs on the event loop, like all methods below. */

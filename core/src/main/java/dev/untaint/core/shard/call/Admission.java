@@ -78,6 +78,7 @@ public final class Admission {
     void releaseStep(ActiveStep step) {
         KeyState key = step.key;
         step.call.step = null;
+        parts.crashGuard.onStepEnded(step.call);
         KeyReservation reservation = contention.findReservation(key);
         if (reservation == null) {
             key.locked = false;
@@ -199,6 +200,11 @@ public final class Admission {
         } else if (attempt != null && !parts.effectLookups.canPairEmits(call, attempt)) {
             parts.holds.endHold(call); // The repair, for which this call waits, starts its work after the held calls.
             parked.add(call);
+        } else if (attempt != null && !parts.crashGuard.admitsStep(call, attempt)) {
+            parts.holds.endHold(call);
+            if (call.getState() == Call.State.ADMITTING) {
+                parked.add(call);
+            }
         } else {
             lockKey(call, nowMillis);
         }

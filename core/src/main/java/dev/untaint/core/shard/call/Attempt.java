@@ -49,6 +49,9 @@ final class Attempt {
     /** A record lacks what another attempt would need. */
     boolean hasIncompleteRecord;
 
+    /** This attempt has recorded a step, which no earlier one had. */
+    boolean hasRecordedStep;
+
     /** A step has got {@link Outcome#UNAVAILABLE} as a reply. */
     private boolean hasUnavailableReply;
 

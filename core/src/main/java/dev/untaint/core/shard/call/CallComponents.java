@@ -37,6 +37,7 @@ public final class CallComponents {
     final Confirmations confirmations;
     final StepRecorder recorder;
     final CallJournal journal;
+    final CrashLoopGuard crashGuard;
 
     private final KeyedCommandExpiry keyExpiry;
 
@@ -72,6 +73,7 @@ public final class CallComponents {
         journal = new CallJournal(session, context);
         resumption = new Resumption(this);
         effectLookups = new EffectLookups(this);
+        crashGuard = new CrashLoopGuard(this);
         cleaner = new JournalCleaner(this);
         keyExpiry = new KeyedCommandExpiry(this);
         stop = new GracefulStop(this);
@@ -85,6 +87,7 @@ public final class CallComponents {
         policy.resubmitter.restore(state);
         recorder.codeVersions.restore(state);
         cleaner.restore(state);
+        crashGuard.start();
     }
 
     /** Frees what the journal of resumable calls no longer needs. Call it at each tick. */

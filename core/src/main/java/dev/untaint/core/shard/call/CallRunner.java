@@ -121,7 +121,7 @@ public final class CallRunner {
         } else if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
             abortStep(step, String.valueOf(failure.getMessage()));
         } else if (result instanceof StepResult.Defer(String reason)) {
-            abort(call, Outcome.UNAVAILABLE, reason);
+            abortStep(step, reason);
         } else if (failure == null && result instanceof StepResult.Fail fail && isRepeatableFailure(call, fail)) {
             abortStep(step, fail.message());
         } else if (call.query && call.epoch < parts.repair.getEpoch()) {
@@ -420,6 +420,7 @@ public final class CallRunner {
         }
         Attempt attempt = call.attempt;
         if (attempt != null) {
+            parts.crashGuard.onStepEnded(call);
             parts.resumption.onAttemptEnded(call, attempt);
         }
         releaseExecution(call);
@@ -465,10 +466,16 @@ public final class CallRunner {
                 context.count(Counter.CALLS_TIMED_OUT);
                 parts.holds.addTimeout(call);
                 String reason = "a call on " + context.info.getName() + " timed out " + describeWait(call);
-                if (step != null && call.getState() == Call.State.RUNNING) {
-                    abortStep(step, reason);
-                } else {
+                if (step == null || call.getState() != Call.State.RUNNING) {
                     abort(call, Outcome.UNAVAILABLE, reason);
+                } else if (nowMillis >= call.deadlineMillis
+                        && call.isInChildRequest()
+                        && parts.crashGuard.isLastTimeout(call)) {
+                    abortExecution(call);
+                    onStepEnded(
+                            step, new StepResult.Fail(Outcome.OUTCOME_UNKNOWN, reason + ", in each of its attempts"));
+                } else {
+                    abortStep(step, reason);
                 }
             } else if (call.keepAliveMillis == 0) {
                 call.keepAliveMillis = nowMillis + timeoutMillis / 4;

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes what the store keeps for idempotency keys that have expired, a page per tick. Owner thread only. */
+/** Deletes what the store keeps for idempotency keys that have expired, and for steps that no attempt has followed, a page per tick. Owner thread only. */
 final class KeyedCommandExpiry {
     private static final long INTERVAL_MILLIS = 60_000;
     /** No lookup finds a command for this long before its deletion, even if the clock steps back a little. */
@@ -79,7 +79,7 @@ final class KeyedCommandExpiry {
         }
     }
 
-    /** The first of {@code keys} is that of the scanned entry. An effect has no {@code owner}. */
+    /** The first of {@code keys} is that of the scanned entry. Only a command has an {@code owner}. */
     private record Row(List<byte[]> keys, @Nullable CallOwner owner) {}
 
     private final CallComponents parts;
@@ -88,6 +88,8 @@ final class KeyedCommandExpiry {
     private final Cursor commands = new Cursor(Table.KEYED_COMMAND, CallJournal.KEY_LIFETIME_MILLIS);
     /** Effects are ordered by a command's first run, and the key of a later run is valid for longer. */
     private final Cursor effects = new Cursor(Table.KEYED_EFFECT, 2 * CallJournal.KEY_LIFETIME_MILLIS);
+
+    private final Cursor openSteps = new Cursor(Table.OPEN_STEP, 0);
 
     KeyedCommandExpiry(CallComponents parts) {
         this.parts = parts;
@@ -99,10 +101,15 @@ final class KeyedCommandExpiry {
     void onTick(long nowMillis) {
         commands.scanIfDue(nowMillis);
         effects.scanIfDue(nowMillis);
+        if (!parts.crashGuard.isWatching()) {
+            openSteps.scanIfDue(nowMillis);
+        }
     }
 
     private static Row createRow(Table table, byte[] key, byte[] value) {
-        if (table == Table.KEYED_EFFECT) {
+        if (table == Table.OPEN_STEP) {
+            return new Row(List.of(key), null);
+        } else if (table == Table.KEYED_EFFECT) {
             return new Row(List.of(key, Table.UNREVERSED_EFFECT.createKey(JournalLayout.parseEffectId(key))), null);
         }
         StoredCall call = StoredCall.CODEC.decode(value);

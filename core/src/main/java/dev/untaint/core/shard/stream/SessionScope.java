@@ -100,6 +100,10 @@ public abstract class SessionScope {
         return !draining && isServing(nowMillis);
     }
 
+    public boolean isClosed() {
+        return closed;
+    }
+
     public boolean isDraining() {
         return draining;
     }
