@@ -30,6 +30,7 @@ final class Tampering {
                         reply.pausedMillis(),
                         reply.saturated(),
                         reply.mayHaveOutputs(),
+                        reply.mayHaveOrphans(),
                         reply.timestamp()));
             case CallMessage.ForwardReply reply ->
                 envelope.withMessage(new CallMessage.ForwardReply(

@@ -92,7 +92,9 @@ final class SenderLookups {
 
     private static boolean mayFollowAbandonedCall(StreamRecord.Step step) {
         StepDetails details = step.details();
-        return (details.incomplete() && details.stepIndex() > 0)
+        // A step of schema version 4 shows only the failures of its own callees.
+        return details.mayHaveOrphans()
+                || (details.incomplete() && details.stepIndex() > 0)
                 || details.suspensions().stream()
                         .flatMap(suspension -> suspension.replies().stream())
                         .anyMatch(reply -> reply.outcome().isInterruption());

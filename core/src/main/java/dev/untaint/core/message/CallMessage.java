@@ -61,6 +61,7 @@ public sealed interface CallMessage extends ShardMessage {
      * @param pausedMillis the time spent in sleeps and fences, which is no sign of overload
      * @param saturated a shard in the subtree has a backlog, so the root must admit fewer commands
      * @param mayHaveOutputs false only if the subtree has written, sent and emitted nothing, and never will
+     * @param mayHaveOrphans a call in the subtree may still run, because its caller has stopped waiting for it
      */
     @Tag(66)
     record Reply(
@@ -74,6 +75,7 @@ public sealed interface CallMessage extends ShardMessage {
             long pausedMillis,
             boolean saturated,
             boolean mayHaveOutputs,
+            boolean mayHaveOrphans,
             long timestamp)
             implements CallMessage {}
 

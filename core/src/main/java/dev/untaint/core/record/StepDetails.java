@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param callOutcome present on the last step of the call
  * @param output on the last step of a root call or a resumable one, unless it is too large
  * @param resumePoint present in a resumable call, unless that is a child request's root with one step
+ * @param mayHaveOrphans a call below this one may still run, because its caller has stopped waiting for it
  */
 public record StepDetails(
         int stepIndex,
@@ -23,7 +24,32 @@ public record StepDetails(
         byte @Nullable [] output,
         List<PairedEmit> pairedEmits,
         @Nullable KeyedRun keyedRun,
-        @Nullable ResumePoint resumePoint) {
+        @Nullable ResumePoint resumePoint,
+        boolean mayHaveOrphans) {
+    /** Creates the details of a call whose callees have all ended. */
+    public StepDetails(
+            int stepIndex,
+            byte @Nullable [] calleeInput,
+            List<Suspension> suspensions,
+            boolean incomplete,
+            @Nullable Outcome callOutcome,
+            byte @Nullable [] output,
+            List<PairedEmit> pairedEmits,
+            @Nullable KeyedRun keyedRun,
+            @Nullable ResumePoint resumePoint) {
+        this(
+                stepIndex,
+                calleeInput,
+                suspensions,
+                incomplete,
+                callOutcome,
+                output,
+                pairedEmits,
+                keyedRun,
+                resumePoint,
+                false);
+    }
+
     /** The details of a step of format version 1. */
     public static final StepDetails NONE = create(null);
 

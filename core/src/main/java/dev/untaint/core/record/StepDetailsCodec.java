@@ -33,6 +33,7 @@ final class StepDetailsCodec {
     private static final int INCOMPLETE = 1 << 8;
     private static final int HAS_OLD_PAIRED_EMITS = 1 << 9;
     private static final int HAS_PAIRED_EMITS = 1 << 10;
+    private static final int MAY_HAVE_ORPHANS = 1 << 11;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -101,7 +102,7 @@ final class StepDetailsCodec {
 
     static StepDetails read(ByteReader reader, long requestId) {
         long flags = reader.readUnsigned();
-        if (flags < 0 || flags >= HAS_PAIRED_EMITS << 1) {
+        if (flags < 0 || flags >= MAY_HAVE_ORPHANS << 1) {
             throw new MalformedDataException("a step has the unknown flags " + flags);
         }
         int stepIndex = (flags & HAS_INDEX) == 0 ? 0 : (int) reader.readUnsigned();
@@ -123,7 +124,8 @@ final class StepDetailsCodec {
                 (flags & HAS_OUTPUT) == 0 ? null : reader.readBytes(),
                 readPairedEmits(reader, flags),
                 (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId),
-                (flags & HAS_RESUME_POINT) == 0 ? null : readResumePoint(reader, outcome != null));
+                (flags & HAS_RESUME_POINT) == 0 ? null : readResumePoint(reader, outcome != null),
+                (flags & MAY_HAVE_ORPHANS) != 0);
     }
 
     private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
@@ -154,6 +156,7 @@ final class StepDetailsCodec {
                 | (details.callOutcome() == null || details.callOutcome() == Outcome.OK ? 0 : FAILED)
                 | (details.output() == null ? 0 : HAS_OUTPUT)
                 | (details.incomplete() ? INCOMPLETE : 0)
+                | (details.mayHaveOrphans() ? MAY_HAVE_ORPHANS : 0)
                 | getPairedEmitsFlag(details)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT);

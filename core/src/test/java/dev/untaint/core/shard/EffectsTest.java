@@ -3,6 +3,7 @@ package dev.untaint.core.shard;
 import static dev.untaint.core.shard.FakeService.createReturn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Promise P5: the execution of effects, and their statuses in a repair. */
 class EffectsTest extends ShardFixture {
@@ -96,6 +99,37 @@ class EffectsTest extends ShardFixture {
         }
         assertThat(service.compensations).hasSize(6);
         assertThat(getStatuses()).containsExactly(EffectStatus.COMPENSATION_FAILED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"55000, 1", "130000, 2"})
+    void slowCompensatorThatSucceedsIsReportedAsCompensated(long durationMillis, int callCount) {
+        group.stage(emit("reservation", 0));
+        service.executions.getFirst().onCompletion().accept(true);
+        fenceAndCommit();
+        advance(durationMillis);
+        service.compensations.getFirst().onCompletion().accept(true);
+        advance(100);
+
+        assertThat(service.compensations).hasSize(callCount);
+        assertThat(getStatuses()).containsExactly(EffectStatus.COMPENSATED);
+    }
+
+    @Test
+    void compensatorIsNotCalledWithoutALease() {
+        group.stage(emit("reservation", 0));
+        service.executions.getFirst().onCompletion().accept(true);
+        fenceAndCommit();
+        service.compensations.getFirst().onCompletion().accept(false);
+        settle();
+
+        group.stalled = true;
+        process.skipMillis(Leases.EXPIRY_MILLIS);
+        advance(1_000);
+        assertThat(service.compensations).hasSize(1);
+        resumeLog();
+        advance(2_000);
+        assertThat(service.compensations).hasSize(2);
     }
 
     @Test

@@ -186,7 +186,7 @@ abstract class ShardFixture {
 
     void reply(CallMessage.Invoke invoke, Outcome outcome, int epoch, boolean confirmed) {
         receiveFromRemote(new CallMessage.Reply(
-                invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false, false, 0));
+                invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false, false, false, 0));
     }
 
     /** Returns the number of the store's entries that exist only for resumption. */

@@ -328,7 +328,7 @@ class PeerAuthorizationTest {
 
     private static CallMessage.Reply createReply(long callId, String result) {
         byte[] body = ("{\"results\": [\"" + result + "\"]}").getBytes(UTF_8);
-        return new CallMessage.Reply(callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, 0);
+        return new CallMessage.Reply(callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, 0);
     }
 
     private static Append createAppend(StreamMessage.StreamOpened opened, byte[] records, int recordCount) {

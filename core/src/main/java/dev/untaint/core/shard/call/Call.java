@@ -4,6 +4,7 @@ import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.Execution;
@@ -119,6 +120,9 @@ public final class Call {
     int callBudget;
     int callCount;
     int nextCalleeIndex;
+    /** See {@link StepDetails#mayHaveOrphans}. */
+    boolean mayHaveOrphans;
+
     public boolean underRepair;
     public boolean saturated;
     public long pausedMillis;

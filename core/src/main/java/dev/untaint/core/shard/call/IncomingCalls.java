@@ -132,6 +132,7 @@ public final class IncomingCalls {
                 call.pausedMillis,
                 call.saturated || (!call.queryHandler && session.findSaturation() != null),
                 call.mayHaveOutputs(),
+                call.mayHaveOrphans,
                 call.query ? Timestamps.NONE : session.clock.getTimestamp());
     }
 

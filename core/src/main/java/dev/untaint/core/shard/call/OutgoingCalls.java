@@ -284,6 +284,7 @@ public final class OutgoingCalls {
         caller.requiredEpoch = Math.max(caller.requiredEpoch, reply.epoch());
         caller.callCount += reply.callCount();
         caller.outputSourceCount -= command && !reply.mayHaveOutputs() ? 1 : 0;
+        caller.mayHaveOrphans |= reply.mayHaveOrphans();
         caller.underRepair |= reply.underRepair();
         caller.saturated |= reply.saturated();
         caller.pausedMillis = Math.max(caller.pausedMillis, join.pausedMillisBefore + reply.pausedMillis());
@@ -318,6 +319,7 @@ public final class OutgoingCalls {
     }
 
     private void complete(Join join, int index, CallOutput output) {
+        join.caller.mayHaveOrphans |= output.outcome().isInterruption();
         join.outputBytes += output.body().length;
         if (join.outputBytes <= MAX_JOIN_BYTES) {
             join.outputs[index] = output;

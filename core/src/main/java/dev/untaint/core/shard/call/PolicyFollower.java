@@ -25,6 +25,7 @@ public final class PolicyFollower {
     private long worklistPosition = StreamMessage.PolicyStatus.EMPTY.worklistPosition();
     private int verdictEpoch;
     private boolean heldCountKnown;
+    private boolean childCountKnown;
     private Policy policy = Policy.EMPTY;
     private StreamMessage.@Nullable PolicyStatus reportedStatus;
 
@@ -91,6 +92,9 @@ public final class PolicyFollower {
         if (worklistPosition < 0 && session.isRecovered()) {
             worklistPosition = session.stream.getDurablePosition();
         }
+        if (session.isDispatching(nowMillis)) {
+            childCountKnown = parts.outbox.hasRestoredWaitingCounts();
+        }
         if (policy.version() > 0) {
             if (verdictEpoch != parts.repair.getEpoch()) {
                 discardVerdicts(); // The repair may have excluded a request, or undone what tainted one.
@@ -115,7 +119,9 @@ public final class PolicyFollower {
     private StreamMessage.PolicyStatus createStatus() {
         return new StreamMessage.PolicyStatus(
                 policy.version(),
-                heldCountKnown && effectHolds.isCountComplete()
+                heldCountKnown
+                                && effectHolds.isCountComplete()
+                                && (childCountKnown || policy.containments().isEmpty())
                         ? new StreamMessage.HeldCounts(
                                 effectHolds.getHeldCount(),
                                 parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))

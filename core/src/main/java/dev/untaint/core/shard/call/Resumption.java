@@ -155,6 +155,7 @@ public final class Resumption {
         attempt.entry = null;
         call.committed = true;
         call.callCount = stored.callCount();
+        call.mayHaveOrphans = stored.callCount() > 0;
         call.outputSourceCount = stored.mayHaveOutputs() ? 1 : 0;
         call.readPosition = entry.position();
         String error = call.findHandlerError(context);

@@ -255,7 +255,8 @@ final class StepRecorder {
                 body,
                 output == null || output.outcome() == Outcome.OK ? step.getPairedEmits() : List.of(),
                 call.keyedRun,
-                point);
+                point,
+                call.mayHaveOrphans);
     }
 
     /** Adds a child's outcome to its marker, or lists a client's command that cannot be completed. */

@@ -59,6 +59,10 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
     private long deliveredBytes;
     private long excessCount;
     private long receiverSaturatedUntilMillis = Long.MIN_VALUE;
+    /** The children that were due by this time may have waited before this session. */
+    private long restoredDueMillis = Long.MAX_VALUE;
+
+    private boolean waitingCountsRestored;
     private int lookupEpoch;
     private int pendingLookupCount;
     private long pendingLookupBytes;
@@ -79,6 +83,20 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
     /** Returns the number of children whose receiver has last answered that they wait for {@code cause}. */
     public long getWaitingCount(WaitCause cause) {
         return countsByWaitCause[cause.ordinal()];
+    }
+
+    /**
+     * Returns false while {@link #getWaitingCount} may lack children that waited before this session, because their
+     * receivers have not answered again. Only while the shard is dispatching.
+     */
+    public boolean hasRestoredWaitingCounts() {
+        if (!waitingCountsRestored) {
+            long dueMillis = Math.min(restoredDueMillis, context.getDueClockMillis());
+            restoredDueMillis = dueMillis;
+            waitingCountsRestored = queues.getRetiredFloorMillis() > dueMillis
+                    && routes.values().stream().noneMatch(route -> route.hasUnansweredEntry(dueMillis));
+        }
+        return waitingCountsRestored;
     }
 
     public long getHeapBytes() {

@@ -1,7 +1,6 @@
 package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.cluster.LayoutChange;
-import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.EndedRequest;
 import dev.untaint.core.record.Ids;
@@ -114,11 +113,7 @@ final class RequestEndTracker {
 
     private void startQuery(long requestId) {
         Query query = new Query(requestId);
-        int originId = Ids.getShardId(requestId);
-        ShardInfo origin = context.topology.findShard(originId);
-        if (origin == null || !isRetired(origin)) {
-            query.pendingShardIds.set(originId);
-        }
+        query.pendingShardIds.set(Ids.getShardId(requestId));
         for (LayoutChange change : context.topology.getChanges()) {
             if (change instanceof LayoutChange.SplitShard split && query.pendingShardIds.get(split.sourceShardId())) {
                 query.pendingShardIds.set(split.shardId());
@@ -134,9 +129,7 @@ final class RequestEndTracker {
     private void advanceQuery(Query query) {
         if (query.pendingShardIds.isEmpty() && query.mayHaveOrphans && !query.broadcast) {
             query.broadcast = true;
-            context.topology.getShards().stream()
-                    .filter(shard -> !isRetired(shard))
-                    .forEach(shard -> query.pendingShardIds.set(shard.id()));
+            context.topology.getShards().forEach(shard -> query.pendingShardIds.set(shard.id()));
         }
         if (query.pendingShardIds.isEmpty()) {
             queries.remove(query.requestId);
@@ -145,10 +138,6 @@ final class RequestEndTracker {
                 ancestorIds.removeFirstLong();
             }
         }
-    }
-
-    private boolean isRetired(ShardInfo shard) {
-        return context.topology.isRetired(shard.service());
     }
 
     private void sendDueQueries(Collection<Query> candidates, long nowMillis) {

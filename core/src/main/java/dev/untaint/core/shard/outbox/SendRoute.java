@@ -64,6 +64,13 @@ final class SendRoute {
         return ready.hasDueEntry(dueClockMillis);
     }
 
+    /** Returns whether the receiver has yet to answer for a child that was due by {@code dueClockMillis}. */
+    boolean hasUnansweredEntry(long dueClockMillis) {
+        return hasDueEntry(dueClockMillis)
+                || delivered.values().stream()
+                        .anyMatch(entry -> entry.waiting == null && entry.dueMillis <= dueClockMillis);
+    }
+
     /** Returns the earliest due time of any entry whose completion is not durable. One must be in memory. */
     long getFloorMillis() {
         return Math.min(

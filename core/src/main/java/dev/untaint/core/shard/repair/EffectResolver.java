@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
@@ -16,6 +17,10 @@ import java.util.Map;
  */
 final class EffectResolver {
     private static final int MAX_COMPENSATOR_ATTEMPTS = 6;
+
+    /** The service interrupts a compensator after half of this time, so only one that ignores that runs so long. */
+    private static final long COMPENSATOR_TIMEOUT_MILLIS = 120_000;
+
     private static final long MAX_RUNNING_PAYLOAD_BYTES = 8 << 20;
 
     /** Appending this much costs about one unit of the {@link RepairPacer}. */
@@ -25,7 +30,7 @@ final class EffectResolver {
     private static final class Resolution {
         final MemberEffect effect;
         long deadlineMillis;
-        EffectStatus statusAtDeadline = EffectStatus.UNKNOWN;
+        boolean compensating;
         int failureCount;
 
         Resolution(MemberEffect effect) {
@@ -71,8 +76,10 @@ final class EffectResolver {
 
     void onTick(long nowMillis) {
         for (Resolution resolution : List.copyOf(running.values())) {
-            if (nowMillis >= resolution.deadlineMillis) {
-                resolve(resolution, resolution.statusAtDeadline);
+            if (nowMillis >= resolution.deadlineMillis && resolution.compensating) {
+                onCompensatorFailed(resolution);
+            } else if (nowMillis >= resolution.deadlineMillis) {
+                resolve(resolution, EffectStatus.UNKNOWN);
             }
         }
     }
@@ -142,16 +149,33 @@ final class EffectResolver {
 
     private void runCompensator(Resolution resolution) {
         MemberEffect effect = resolution.effect;
-        resolution.deadlineMillis = context.getMonotonicMillis() + 3 * context.options.timeoutMillis();
-        resolution.statusAtDeadline = EffectStatus.COMPENSATION_FAILED;
+        if (!running.containsKey(effect.effectId())) {
+            return;
+        } else if (!session.stream.hasLease(context.getMonotonicMillis())) {
+            // After a pause, another owner may have resolved the effect, and a person may have reversed it.
+            session.schedule(Leases.HEARTBEAT_MILLIS, () -> runCompensator(resolution));
+            return;
+        }
+        resolution.deadlineMillis = context.getMonotonicMillis() + COMPENSATOR_TIMEOUT_MILLIS;
+        resolution.compensating = true;
+        int earlierFailureCount = resolution.failureCount;
         context.code.compensateEffect(effect.effectId(), effect.type(), effect.payload(), session.guard(succeeded -> {
-            if (succeeded || ++resolution.failureCount >= MAX_COMPENSATOR_ATTEMPTS) {
-                resolve(resolution, succeeded ? EffectStatus.COMPENSATED : EffectStatus.COMPENSATION_FAILED);
-            } else if (running.containsKey(effect.effectId())) {
-                resolution.deadlineMillis = Long.MAX_VALUE;
-                session.schedule(Effects.getBackoffMillis(resolution.failureCount), () -> runCompensator(resolution));
+            if (succeeded) {
+                resolve(resolution, EffectStatus.COMPENSATED);
+            } else if (resolution.failureCount == earlierFailureCount) {
+                onCompensatorFailed(resolution);
             }
         }));
+    }
+
+    /** A call that has timed out counts as failed, but may still succeed while it is repeated. */
+    private void onCompensatorFailed(Resolution resolution) {
+        resolution.deadlineMillis = Long.MAX_VALUE;
+        if (++resolution.failureCount >= MAX_COMPENSATOR_ATTEMPTS) {
+            resolve(resolution, EffectStatus.COMPENSATION_FAILED);
+        } else {
+            session.schedule(Effects.getBackoffMillis(resolution.failureCount), () -> runCompensator(resolution));
+        }
     }
 
     private void resolve(Resolution resolution, EffectStatus status) {

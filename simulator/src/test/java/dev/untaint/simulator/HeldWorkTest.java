@@ -1,0 +1,124 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.EffectScenario.callKey;
+import static dev.untaint.simulator.EffectScenario.emitPayout;
+import static dev.untaint.simulator.EffectScenario.sendChild;
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.coordinator.ContainmentStatus;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a containment holds and counts while other calls run, or shards change. The forger has written {@code D}. */
+class HeldWorkTest {
+    private static final ServiceKey C = new ServiceKey("s2", "c");
+    private static final ServiceKey D = new ServiceKey("s3", "d");
+    private static final Instruction EMIT = emitPayout("receipt", 0);
+    private static final Instruction SLEEP = new Instruction.Sleep(20_000);
+
+    private final Scenario scenario =
+            new Scenario(new ClusterOptions(2, 4, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+    private final Responder responder = scenario.getSimulation().getResponder();
+
+    @BeforeEach
+    void forgeValue() {
+        scenario.waitUntilServing(C);
+        scenario.waitUntilServing(D);
+        scenario.runCommand(FORGER, D, set(99));
+    }
+
+    @Test
+    void effectIsHeldWhileACalleeOutlivesACallerWhoseFailureWasIgnored() {
+        containForger();
+        Program crashing = Program.createCommand(C, callKey(D, SLEEP, GET));
+        scenario.startCommand(USER, A, EMIT, callKey(B, new Instruction.Call(List.of(crashing), true)));
+        restartShard(C);
+
+        assertNothingIsExecuted();
+    }
+
+    @Test
+    void effectIsHeldWhileTheChildOfARetiredServiceRuns() {
+        containForger();
+        scenario.runCommand(USER, A, sendChild(D, 3_000, callKey(B, EMIT), SLEEP, GET));
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(0, new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(A.service(), true)));
+        scenario.runFor(2_000);
+        assertThat(scenario.getCluster().getDurableState().getTopology().isRetired(A.service()))
+                .isTrue();
+
+        assertNothingIsExecuted();
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void effectIsHeldWhileARequestRunsWhoseWriteItsRequestHasRead() {
+        containForger();
+        scenario.startCommand(USER, A, set(5), SLEEP, callKey(D, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, GET, EMIT);
+
+        assertNothingIsExecuted();
+    }
+
+    @Test
+    void restartedSenderIsUncountedUntilItsHeldChildrenAreRefusedAgain() {
+        scenario.runCommand(FORGER, A, sendChild(B, 3_000, EMIT), sendChild(B, 3_000, EMIT));
+        containForger();
+        scenario.waitUntil("both children are held", () -> getStatus().heldChildren() == 2);
+
+        Scenario.Hold refusals =
+                scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.ChildWaiting);
+        restartShard(A);
+        scenario.runFor(1_000);
+        assertThat(getStatus().uncounted()).hasSize(1);
+
+        refusals.release();
+        scenario.runFor(1_000);
+        assertThat(getStatus().uncounted()).isEmpty();
+        assertThat(getStatus().heldChildren()).isEqualTo(2);
+    }
+
+    private void containForger() {
+        responder.containPrincipal(FORGER, () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce(FORGER));
+    }
+
+    private void restartShard(ServiceKey key) {
+        scenario.runFor(500);
+        scenario.getShard(key).getProcess().crash();
+        scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(key);
+    }
+
+    private ContainmentStatus getStatus() {
+        return responder.listContainmentStatuses().getFirst();
+    }
+
+    private void assertNothingIsExecuted() {
+        scenario.runFor(30_000);
+        assertThat(scenario.getSimulation().getSink().getDeliveries())
+                .as("executed effects")
+                .isEmpty();
+        assertThat(getStatus().heldEffects()).isOne();
+    }
+}
