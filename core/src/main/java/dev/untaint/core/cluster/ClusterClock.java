@@ -13,6 +13,9 @@ public final class ClusterClock {
     /** Stands for an absent time in messages and commands. */
     public static final long UNKNOWN_MILLIS = 0;
 
+    /** The cluster times of two nodes differ by less than this. */
+    public static final long MAX_SKEW_MILLIS = 1_000;
+
     private static final long BROADCAST_MILLIS = 250;
     private static final long AGREEMENT_MILLIS = 1_000;
 
@@ -85,6 +88,14 @@ public final class ClusterClock {
             }
         }
         return OptionalLong.empty();
+    }
+
+    /**
+     * Returns the end of a selector that covers every acknowledged command. A shard's estimate of the time can be ahead,
+     * so {@code agreedMillis} is raised to {@code latestRequestMillis}, the greatest bound of any log group.
+     */
+    public static long getSelectorEndMillis(long agreedMillis, long latestRequestMillis) {
+        return Math.clamp(latestRequestMillis, agreedMillis, agreedMillis + MAX_SKEW_MILLIS);
     }
 
     private void broadcastTime() {

@@ -108,6 +108,10 @@ final class GroupLeader {
     }
 
     /** Without a recent directive the leader cannot know whether a repair waits for it, so it is not idle. */
+    long getLatestRequestMillis() {
+        return term.getLatestRequestMillis();
+    }
+
     boolean isIdle() {
         return isCoordinatorLive()
                 && participant.isIdle()
@@ -204,7 +208,9 @@ final class GroupLeader {
     private boolean hasChangedInTerm(int shardId) {
         StreamState stream = term.state.getStream(shardId);
         StreamState initial = initialStreams.get(shardId);
-        return initial == null || initial.writerEpoch() != stream.writerEpoch() || initial.sequence() != stream.sequence();
+        return initial == null
+                || initial.writerEpoch() != stream.writerEpoch()
+                || initial.sequence() != stream.sequence();
     }
 
     /** Returns whether neither log has lost entries. Each member group had prepared every repair that committed. */

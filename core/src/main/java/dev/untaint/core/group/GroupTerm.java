@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.cluster.Stamp;
@@ -9,6 +10,7 @@ import dev.untaint.core.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,13 +29,16 @@ final class GroupTerm {
     /** One entry for each unapplied proposal. The log applies them in order. */
     private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
 
+    private final long startMillis;
     private long stampCount;
+    private long latestRequestMillis;
 
     GroupTerm(LogNodeContext node, GroupState state, ReplicatedLog log, long number, Runnable reconcile) {
         this.node = node;
         this.state = state;
         this.log = log;
         this.number = number;
+        startMillis = node.getMonotonicMillis();
         this.loop = new ReconcileLoop(node.environment().clock(), reconcile);
     }
 
@@ -50,6 +55,19 @@ final class GroupTerm {
     void releaseTracers(Predicate<TracerDriver> isDropped) {
         tracerDrivers.stream().filter(isDropped).forEach(TracerDriver::releaseMemory);
         tracerDrivers.removeIf(isDropped);
+    }
+
+    void recordRequestTime(long timeMillis) {
+        latestRequestMillis = Math.max(latestRequestMillis, timeMillis);
+    }
+
+    /** See {@link LogGroup#getLatestRequestMillis}. The appends of earlier terms are bounded by the clock skew. */
+    long getLatestRequestMillis() {
+        long remainingMillis = startMillis + ClusterClock.MAX_SKEW_MILLIS - node.getMonotonicMillis();
+        OptionalLong nowMillis = node.clusterClock().findMillis();
+        return nowMillis.isEmpty()
+                ? Long.MAX_VALUE
+                : Math.max(latestRequestMillis, nowMillis.getAsLong() + remainingMillis);
     }
 
     Stamp createStamp() {

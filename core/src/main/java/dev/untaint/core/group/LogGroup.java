@@ -168,6 +168,11 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getLastStepMillis();
     }
 
+    /** Returns a time that no request id in the history exceeds, or {@link Long#MAX_VALUE} if this replica has none. */
+    public long getLatestRequestMillis() {
+        return leader == null ? Long.MAX_VALUE : leader.getLatestRequestMillis();
+    }
+
     public boolean isLeader() {
         return leader != null;
     }

@@ -206,7 +206,7 @@ final class StreamSession {
                 throw new MalformedDataException(
                         "an append has " + append.records().length + " bytes; the limit is " + MAX_APPEND_BYTES);
             }
-            RecordView.validateRecords(append.records(), append.recordCount());
+            term.recordRequestTime(RecordView.validateRecords(append.records(), append.recordCount()));
             proposedSequence++;
             unappliedAppendCount++;
             renewLease(term.node.shardAddresses().getNodeId(shard.id()), append.leaseExtensionMillis());

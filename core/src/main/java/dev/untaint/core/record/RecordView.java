@@ -64,19 +64,25 @@ public final class RecordView {
     /**
      * Checks the {@code records} of an append message, so that neither indexing nor decoding them can fail.
      *
+     * @return the latest time of a step's request id, or 0
      * @throws MalformedDataException unless they are exactly {@code recordCount} valid records
      */
-    public static void validateRecords(byte[] records, int recordCount) {
+    public static long validateRecords(byte[] records, int recordCount) {
         ByteReader frames = new ByteReader(records);
         RecordView view = new RecordView();
         int actualCount = 0;
+        long latestRequestMillis = 0;
         for (; frames.hasRemaining(); actualCount++) {
             int length = frames.skipBytes();
             view.wrap(records, frames.getPosition() - length, length).validate();
+            if (view.isStep()) {
+                latestRequestMillis = Math.max(latestRequestMillis, Ids.getTimeMillis(view.getRequestId()));
+            }
         }
         if (actualCount != recordCount) {
             throw new MalformedDataException("recordCount is " + recordCount + ", but there are " + actualCount);
         }
+        return latestRequestMillis;
     }
 
     /** Returns whether the first {@code byteCount} bytes of {@code records}, each a byte string, have a step. */

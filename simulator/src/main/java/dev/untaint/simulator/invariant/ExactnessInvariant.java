@@ -14,10 +14,6 @@ import java.util.function.Consumer;
 
 /** P2: the closures obey the four rules, and every step, change and final value is that of the history without them. */
 final class ExactnessInvariant implements Invariant {
-    /** A node's estimate of cluster time lags by a message's latency. */
-    private static final long LATENCY_TOLERANCE_MILLIS = 5;
-    /** An estimate drifts for as long as its samples are kept, on the log node and again on the shard. */
-    private static final long DRIFT_PERIOD_MILLIS = 20_000;
 
     @Override
     public String getPromise() {
@@ -58,9 +54,7 @@ final class ExactnessInvariant implements Invariant {
         if (commit == null || repair.selector().fromMillis() != 0) {
             return;
         }
-        long endMillis = run.administrator().getSubmissionMillis(repair)
-                - LATENCY_TOLERANCE_MILLIS
-                - (long) (DRIFT_PERIOD_MILLIS * run.cluster().getOptions().maxClockDrift());
+        long endMillis = run.administrator().getSubmissionMillis(repair);
         for (ClientRequest request : run.acknowledgedRequests()) {
             if (!request.getProgram().isQuery()
                     && request.getPrincipal().equals(repair.selector().principal())

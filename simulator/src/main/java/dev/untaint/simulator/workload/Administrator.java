@@ -1,14 +1,17 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.Replica;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /** Submits commands to any coordinator that believes it leads, retries them until they are answered, and polls. */
 public final class Administrator {
@@ -73,7 +77,8 @@ public final class Administrator {
                 0,
                 timeMillis,
                 cluster.getRetentionMillis());
-        new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId())).run();
+        new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId()), true)
+                .run();
     }
 
     void submit(MetadataCommand command, Consumer<CommandResult> onResult) {
@@ -111,6 +116,18 @@ public final class Administrator {
         return node.getProcess().isRunning() && node.getCoordinator().isLeader();
     }
 
+    private long getLatestRequestMillis() {
+        return IntStream.range(0, cluster.getDurableState().getTopology().getGroupCount())
+                .mapToLong(group -> {
+                    Replica<LogGroup> leader = cluster.getGroupLog(group).findLeader();
+                    return leader == null
+                            ? Long.MAX_VALUE
+                            : leader.getStateMachine().getLatestRequestMillis();
+                })
+                .max()
+                .orElseThrow();
+    }
+
     private void pollStatuses() {
         events.schedule(POLL_MICROS, this::pollStatuses);
         for (LogNode node : cluster.getMetadataNodes()) {
@@ -125,9 +142,16 @@ public final class Administrator {
     private final class Submission implements Runnable {
         private final LongFunction<MetadataCommand> createCommand;
         private final Consumer<CommandResult> onResult;
+        private final boolean createsRepair;
         private boolean isAnswered;
 
         Submission(LongFunction<MetadataCommand> createCommand, Consumer<CommandResult> onResult) {
+            this(createCommand, onResult, false);
+        }
+
+        Submission(
+                LongFunction<MetadataCommand> createCommand, Consumer<CommandResult> onResult, boolean createsRepair) {
+            this.createsRepair = createsRepair;
             this.createCommand = createCommand;
             this.onResult = onResult;
             pendingCount++;
@@ -145,8 +169,23 @@ public final class Administrator {
                     .toList();
             if (!leaders.isEmpty()) {
                 LogNode leader = events.drawElement(leaders);
-                MetadataCommand command =
-                        createCommand.apply(leader.findAgreedTimeMillis().orElseThrow());
+                long agreedMillis = leader.findAgreedTimeMillis().orElseThrow();
+                long timeMillis = createsRepair
+                        ? ClusterClock.getSelectorEndMillis(agreedMillis, getLatestRequestMillis())
+                        : agreedMillis;
+                if (timeMillis == agreedMillis) {
+                    submitTo(leader, timeMillis);
+                } else {
+                    events.schedule(
+                            (timeMillis - agreedMillis) * EventQueue.MICROS_PER_MILLI,
+                            () -> submitTo(leader, timeMillis));
+                }
+            }
+        }
+
+        private void submitTo(LogNode leader, long timeMillis) {
+            if (!isAnswered && isLeading(leader)) {
+                MetadataCommand command = createCommand.apply(timeMillis);
                 events.log(() -> "administrator submits " + command + " to " + leader.getNodeId());
                 leader.getCoordinator().submit(command, this::complete);
             }

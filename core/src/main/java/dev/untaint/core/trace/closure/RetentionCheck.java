@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.closure;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
@@ -18,8 +19,6 @@ import java.util.List;
  * time to the others. A member is therefore known to be incomplete only when a round is complete.
  */
 public final class RetentionCheck {
-    /** The cluster times of two nodes differ by less than this. */
-    private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
 
     private static final int BYTES_PER_ID = 48;
 
@@ -97,7 +96,7 @@ public final class RetentionCheck {
 
     private void addStartTime(long childId, long encodedTime) {
         if (Ids.getTimeMillis(childId) < coveredFromMillis
-                && MemberBatch.decodeStartTime(encodedTime) - MAX_CLOCK_SKEW_MILLIS >= coveredFromMillis) {
+                && MemberBatch.decodeStartTime(encodedTime) - ClusterClock.MAX_SKEW_MILLIS >= coveredFromMillis) {
             coveredChildIds.add(childId);
             uncoveredIds.remove(childId);
         }

@@ -68,6 +68,7 @@ public final class RepairEndpoints {
     private final LocalReplicas local;
     private final Routing routing;
     private final AdminServices services;
+    private final SelectorEnd selectorEnd;
     private final ProgressEstimator estimator = new ProgressEstimator();
 
     public RepairEndpoints(AdminServices services) {
@@ -75,9 +76,11 @@ public final class RepairEndpoints {
         local = services.local();
         routing = services.routing();
         this.services = services;
+        selectorEnd = new SelectorEnd(services);
     }
 
     public void register(RoutesConfig routes) {
+        selectorEnd.register(routes);
         routes.post("/v1/repairs", this::routeCreation);
         routes.post(AccessControl.SELECTIONS_PATH, this::checkSelection);
         routes.post("/v1/repairs/{id}/apply", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::applyRepair));
@@ -139,7 +142,7 @@ public final class RepairEndpoints {
             throw ApiException.createInvalid(
                     "idempotency_key exceeds the limit of " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
         }
-        long nowMillis = local.getAgreedTimeMillis();
+        long nowMillis = selectorEnd.awaitEndMillis();
         long digest =
                 UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
         Selector selector = createResolver(terms, nowMillis).createSelector(terms.toSelection(nowMillis));
