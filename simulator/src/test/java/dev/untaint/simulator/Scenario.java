@@ -158,9 +158,13 @@ final class Scenario {
     /** Starts a repair of everything that the forger did in the last {@code windowMillis}. */
     void startRepair(long windowMillis) {
         runFor(10);
+        long windowStartMillis = events.getMillis() - windowMillis; // The creation may be delayed.
         simulation
                 .getAdministrator()
-                .createRepair(now -> new Selector(FORGER, now - windowMillis, now, null, null), true, _ -> {});
+                .createRepair(
+                        now -> new Selector(FORGER, now - (events.getMillis() - windowStartMillis), now, null, null),
+                        true,
+                        _ -> {});
     }
 
     void startRepair() {

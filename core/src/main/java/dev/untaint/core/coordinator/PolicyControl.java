@@ -6,6 +6,7 @@ import dev.untaint.core.message.ControlMessage.PolicyReport;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.selection.RetentionWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,8 +88,7 @@ public final class PolicyControl {
         }
         List<Containment> containments = getPolicy().containments();
         List<HoldReport> holds = streamReports().map(PolicyReport::holds).toList();
-        long oldestMillis =
-                holds.stream().mapToLong(HoldReport::oldestMemberMillis).reduce(Long.MAX_VALUE, Math::min);
+        long oldestMillis = getOldestMemberMillis();
         long retainedFromMillis = term.node.clusterClock().findMillis().orElse(0) - term.node.retentionMillis();
         return new ContainmentStatus(
                 containments.stream().map(containmentRuns::createEntry).toList(),
@@ -96,10 +96,36 @@ public final class PolicyControl {
                 holds.stream().mapToLong(HoldReport::effectCount).sum(),
                 holds.stream().mapToLong(HoldReport::childCount).sum(),
                 containments.isEmpty() ? List.of() : List.copyOf(uncounted),
-                !containments.isEmpty()
-                        && (!containmentRuns.isComplete()
-                                || !groups.describeSilentGroups().isEmpty()),
+                !containments.isEmpty() && !isTraced(),
                 oldestMillis < retainedFromMillis ? oldestMillis : null);
+    }
+
+    /**
+     * Returns the time of the containments' oldest member, or {@link Long#MAX_VALUE}. While they are not traced, it is at
+     * most the start of a selector that was created with the oldest containment.
+     */
+    public long findContainedFromMillis() {
+        List<Containment> containments = getPolicy().containments();
+        if (containments.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        return isTraced()
+                ? getOldestMemberMillis()
+                : containments.stream()
+                        .mapToLong(containment -> RetentionWindow.of(
+                                        containment.createdMillis(), term.node.retentionMillis())
+                                .defaultStartMillis())
+                        .reduce(getOldestMemberMillis(), Math::min);
+    }
+
+    private boolean isTraced() {
+        return containmentRuns.isComplete() && groups.describeSilentGroups().isEmpty();
+    }
+
+    private long getOldestMemberMillis() {
+        return streamReports()
+                .mapToLong(report -> report.holds().oldestMemberMillis())
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Returns null if the repair has not been resubmitted. */

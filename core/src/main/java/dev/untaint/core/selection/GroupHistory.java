@@ -180,6 +180,18 @@ public final class GroupHistory {
         });
     }
 
+    /** Returns whether a step of the request has a write, a send or an emit. */
+    public boolean hasWritten(long requestId) {
+        boolean[] found = {false};
+        visitRequest(
+                requestId,
+                (_, _, step) -> found[0] |= step.request().id() == requestId
+                        && step.ops().stream()
+                                .anyMatch(op ->
+                                        op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit));
+        return found[0];
+    }
+
     /** Visits the steps of a request, and the step that sent it. */
     public void visitRequest(long requestId, StepVisitor visitor) {
         visitSteps(Index.REQUEST, Terms.ofRequest(requestId), 0, visitor);

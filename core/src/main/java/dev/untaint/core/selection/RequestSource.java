@@ -12,4 +12,7 @@ public interface RequestSource {
 
     /** Returns once each command up to {@code toMillis} is in the history, where a running first step is not yet. */
     void awaitRecords(long toMillis) throws InterruptedException;
+
+    /** Returns those of {@code sortedIds} for which {@link GroupHistory#hasWritten} holds in any group. */
+    long[] selectWriterIds(long[] sortedIds) throws InterruptedException;
 }

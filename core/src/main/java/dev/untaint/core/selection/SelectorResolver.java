@@ -31,22 +31,17 @@ import org.jspecify.annotations.Nullable;
 public final class SelectorResolver {
     private static final int MAX_EXAMPLES = 10;
 
-    /** A default start leaves this fraction of the retention for the repair's creation and for running requests. */
-    private static final int MARGIN_DIVISOR = 50;
-
-    private static final long MAX_MARGIN_MILLIS = 60_000;
-
     private final RequestSource source;
     private final RequestFinder finder;
     private final long retainedFromMillis;
-    private final long marginMillis;
+    private final long defaultStartMillis;
     private final List<String> warnings = new ArrayList<>();
 
-    public SelectorResolver(RequestSource source, long nowMillis, long retentionMillis) {
+    public SelectorResolver(RequestSource source, RetentionWindow window) {
         this.source = source;
         finder = new RequestFinder(source);
-        retainedFromMillis = Math.max(0, nowMillis - retentionMillis);
-        marginMillis = Math.min(retentionMillis / MARGIN_DIVISOR, MAX_MARGIN_MILLIS);
+        retainedFromMillis = window.retainedFromMillis();
+        defaultStartMillis = window.defaultStartMillis();
     }
 
     /** Returns what the administrator must be told of a selector that {@link #createSelector} has given a start. */
@@ -78,6 +73,7 @@ public final class SelectorResolver {
         matches.values()
                 .removeIf(found ->
                         found.rootCall() != null && !selection.rootCall().matches(found));
+        removeReadersWithoutRootCall(selection, matches);
         if (matches.isEmpty() && !candidates.isEmpty()) {
             addWarning("service and handler match none of the commands' handlers", listHandlers(candidates));
         } else if (matches.isEmpty() && !included.isEmpty()) {
@@ -131,6 +127,27 @@ public final class SelectorResolver {
                 List.copyOf(warnings));
     }
 
+    /**
+     * A command writes, sends and emits only once its root call's first record is durable. So one that lost that record
+     * in a crash has only read, and needs no repair. One that lost it with a log group's data stays marked.
+     */
+    private void removeReadersWithoutRootCall(Selection selection, Map<Long, FoundRequest> matches)
+            throws InterruptedException {
+        Selection.Exclusions exclusions = selection.exclusions();
+        if (selection.rootCall().equals(RootCallFilter.NONE)
+                && (exclusions == null || exclusions.handlers().isEmpty())) {
+            return;
+        }
+        long[] ids = matches.values().stream()
+                .filter(found -> found.rootCall() == null)
+                .mapToLong(FoundRequest::getId)
+                .toArray();
+        if (ids.length > 0) {
+            LongSet writerIds = new LongOpenHashSet(source.selectWriterIds(ids));
+            Arrays.stream(ids).filter(id -> !writerIds.contains(id)).forEach(matches::remove);
+        }
+    }
+
     /** Adds those of {@code matches} that replace an excluded request, which only their records can tell. */
     private void excludeReplacements(Selector base, Map<Long, FoundRequest> matches, LongSet excludedIds)
             throws InterruptedException {
@@ -161,9 +178,7 @@ public final class SelectorResolver {
 
     /** A search without a start covers the retention. A named request id has no such limit. */
     private Selector addDefaultStart(Selector selector) throws InterruptedException {
-        long startMillis = selector.getSearchStartMillis() == 0
-                ? source.findCoveredFromMillis(retainedFromMillis + marginMillis)
-                : 0;
+        long startMillis = selector.getSearchStartMillis() == 0 ? source.findCoveredFromMillis(defaultStartMillis) : 0;
         return new Selector(
                 selector.principal(),
                 selector.fromMillis() == 0 && selector.requestIds() == null ? startMillis : selector.fromMillis(),

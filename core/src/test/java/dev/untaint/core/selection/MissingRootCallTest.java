@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Selector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,9 @@ class MissingRootCallTest {
     private static final long OTHER_HANDLER_ID = 2;
     private static final long ROOTLESS_ID = 3;
 
+    /** A crash has lost its root call, after a callee had recorded a read. */
+    private static final long ROOTLESS_READER_ID = 4;
+
     private static final class FixedSource implements RequestSource {
         @Override
         public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) {
@@ -23,6 +27,14 @@ class MissingRootCallTest {
             visitor.visit(createRequest(OTHER_HANDLER_ID, null), GroupHistory.NO_REPAIR);
             visitor.visit(createRequest(OTHER_HANDLER_ID, "deposit"), GroupHistory.NO_REPAIR);
             visitor.visit(createRequest(ROOTLESS_ID, null), GroupHistory.NO_REPAIR);
+            visitor.visit(createRequest(ROOTLESS_READER_ID, null), GroupHistory.NO_REPAIR);
+        }
+
+        @Override
+        public long[] selectWriterIds(long[] sortedIds) {
+            return Arrays.stream(sortedIds)
+                    .filter(id -> id != ROOTLESS_READER_ID)
+                    .toArray();
         }
 
         @Override
@@ -35,7 +47,7 @@ class MissingRootCallTest {
     }
 
     @Test
-    void handlerTermMarksAndNamesACommandWithoutARootCall() throws InterruptedException {
+    void handlerTermMarksAndNamesACommandWithoutARootCallOnlyIfItHasWritten() throws InterruptedException {
         Resolution resolution = resolveTransfers(null);
 
         assertThat(resolution.selector().requestIds()).containsExactly(MATCHING_ID, ROOTLESS_ID);
@@ -53,7 +65,7 @@ class MissingRootCallTest {
 
     private static Resolution resolveTransfers(Selection.@Nullable Exclusions exclusions) throws InterruptedException {
         var selector = new Selector("mallory", 0, Long.MAX_VALUE, null, null);
-        return new SelectorResolver(new FixedSource(), 0, 0)
+        return new SelectorResolver(new FixedSource(), RetentionWindow.of(0, 0))
                 .resolve(new Selection(selector, new RootCallFilter("ledger", "transfer"), exclusions));
     }
 

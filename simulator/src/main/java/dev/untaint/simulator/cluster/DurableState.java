@@ -19,6 +19,7 @@ import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.placement.Move;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.ReplicaSet;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class DurableState {
     private final List<Long> doneTimestamps = new ArrayList<>();
     private final List<Consumer<DurableRecord>> listeners = new ArrayList<>();
 
+    private final Map<Long, Selector> createdSelectors = new HashMap<>();
     private final Map<Long, RepairTimes> repairTimes = new HashMap<>();
     private final Map<Long, Long> cancelledMillis = new HashMap<>();
 
@@ -109,7 +111,7 @@ public final class DurableState {
         var follower = new LogNodeContext(
                 NodeIds.ofLogNode(group, 0),
                 node.topology(),
-node.fileGroupCount(),
+                node.fileGroupCount(),
                 node.environment(),
                 node.clusterClock(),
                 node.retentionMillis(),
@@ -168,6 +170,7 @@ node.fileGroupCount(),
             events.log(() -> "durable: repair " + repair.id() + " is " + repair.state());
             repairTimes.computeIfAbsent(
                     repair.id(), _ -> new RepairTimes(events.getMillis(), events.createTimestamp()));
+            createdSelectors.putIfAbsent(repair.id(), repair.selector());
             if (repair.state() instanceof Repair.Cancelled) {
                 cancelledMillis.putIfAbsent(repair.id(), events.getMillis());
             }
@@ -188,6 +191,11 @@ node.fileGroupCount(),
 
     public List<Repair> getRepairs() {
         return coordinator.listStatuses().stream().map(RepairStatus::repair).toList();
+    }
+
+    /** Returns the selector with its id lists, which a repair drops when it ends. */
+    public Selector getCreatedSelector(long repairId) {
+        return Objects.requireNonNull(createdSelectors.get(repairId));
     }
 
     public RepairTimes getRepairTimes(long repairId) {

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState.RepairTimes;
 import dev.untaint.simulator.workload.Administrator;
@@ -46,7 +47,7 @@ record CancellationCheck(RunRecord run, Repair repair) {
         if (coveredFromMillis > pinnedMillis - run.cluster().getOptions().retentionMillis()) {
             return "the retention covers an earlier time";
         } else if (idText == null) {
-            return repair.selector().getSearchStartMillis() < coveredFromMillis ? null : "its selector is covered";
+            return getSelector().getSearchStartMillis() < coveredFromMillis ? null : "its selector is covered";
         }
         long requestId = Ids.parseRequestId(idText);
         if (!mayBeMember(requestId)) {
@@ -68,12 +69,16 @@ record CancellationCheck(RunRecord run, Repair repair) {
                                 && step.timeMillis() - MAX_CLOCK_SKEW_MILLIS >= coveredFromMillis);
     }
 
+    private Selector getSelector() {
+        return run.getDurableState().getCreatedSelector(repair.id());
+    }
+
     private boolean mayBeMember(long requestId) {
-        return Arrays.binarySearch(repair.selector().listNamedIds(), requestId) >= 0
+        return Arrays.binarySearch(getSelector().listNamedIds(), requestId) >= 0
                 || IntStream.rangeClosed(0, run.getDurableState().getEpoch())
-                        .anyMatch(epoch -> new TaintBounds(
-                                        listSurvivingSteps(epoch), repair.selector()::matches, _ -> false)
-                                .isPossibleMember(requestId));
+                        .anyMatch(
+                                epoch -> new TaintBounds(listSurvivingSteps(epoch), getSelector()::matches, _ -> false)
+                                        .isPossibleMember(requestId));
     }
 
     private List<DurableRecord> listSurvivingSteps(int epoch) {

@@ -22,6 +22,7 @@ import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.selection.KeyHistorySearch;
 import dev.untaint.core.selection.Resolution;
+import dev.untaint.core.selection.RetentionWindow;
 import dev.untaint.core.selection.RootCallFilter;
 import dev.untaint.core.selection.Selection;
 import dev.untaint.core.selection.SelectorResolver;
@@ -265,7 +266,7 @@ class ReportsTest {
                             || (request.principal().equals(first.principal()) && !excludedIds.contains(request.id())))
                     .toList();
 
-            Resolution resolution = new SelectorResolver(run.reports, 0, 0).resolve(selection);
+            Resolution resolution = new SelectorResolver(run.reports, RetentionWindow.of(0, 0)).resolve(selection);
 
             assertThat(resolution.markedIds())
                     .as("seed %d", run.seed)

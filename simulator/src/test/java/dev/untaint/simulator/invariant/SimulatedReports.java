@@ -29,6 +29,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -97,6 +98,14 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
     public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) {
         IntStream.range(0, state.getTopology().getGroupCount())
                 .forEach(group -> openHistory(group).forEachMatch(selector, visitor));
+    }
+
+    @Override
+    public long[] selectWriterIds(long[] sortedIds) {
+        return Arrays.stream(sortedIds)
+                .filter(id -> IntStream.range(0, state.getTopology().getGroupCount())
+                        .anyMatch(group -> openHistory(group).hasWritten(id)))
+                .toArray();
     }
 
     @Override

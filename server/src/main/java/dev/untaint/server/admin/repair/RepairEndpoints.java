@@ -2,6 +2,7 @@ package dev.untaint.server.admin.repair;
 
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.record.Ids;
@@ -9,6 +10,7 @@ import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.IdCounts;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.Resolution;
+import dev.untaint.core.selection.RetentionWindow;
 import dev.untaint.core.selection.SelectorResolver;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -82,7 +84,7 @@ public final class RepairEndpoints {
     public void register(RoutesConfig routes) {
         selectorEnd.register(routes);
         routes.post("/v1/repairs", this::routeCreation);
-        routes.post(AccessControl.SELECTIONS_PATH, this::checkSelection);
+        routes.post(AccessControl.SELECTIONS_PATH, routing.onCoordinator(RESOLUTION_TIMEOUT, this::checkSelection));
         routes.post("/v1/repairs/{id}/apply", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::applyRepair));
         routes.post("/v1/repairs/{id}/cancel", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::cancelRepair));
         routes.get("/v1/repairs", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::listRepairs));
@@ -103,7 +105,7 @@ public final class RepairEndpoints {
     private void checkSelection(Context context) throws Exception {
         SelectorJson selector = requireSelector(Json.readBody(context, SelectionRequest.class).selector);
         long nowMillis = local.getClusterTimeMillis();
-        Resolution result = createResolver(selector, nowMillis).resolve(selector.toSelection(nowMillis));
+        Resolution result = createResolver(selector, findWindow(nowMillis)).resolve(selector.toSelection(nowMillis));
         Json.respond(
                 context,
                 new SelectionJson(
@@ -117,12 +119,14 @@ public final class RepairEndpoints {
                         result.warnings()));
     }
 
-    private SelectorResolver createResolver(SelectorJson terms, long nowMillis) {
+    private RetentionWindow findWindow(long nowMillis) throws InterruptedException {
+        return RetentionWindow.of(nowMillis, services.replicas().getContext().retentionMillis())
+                .extendTo(local.readPolicy(PolicyControl::findContainedFromMillis), new Lookups(services.groups()));
+    }
+
+    private SelectorResolver createResolver(SelectorJson terms, RetentionWindow window) {
         services.checkService(terms.service());
-        return new SelectorResolver(
-                new Lookups(services.groups()),
-                nowMillis,
-                services.replicas().getContext().retentionMillis());
+        return new SelectorResolver(new Lookups(services.groups()), window);
     }
 
     private void routeCreation(Context context) throws Exception {
@@ -145,7 +149,8 @@ public final class RepairEndpoints {
         long nowMillis = selectorEnd.awaitEndMillis();
         long digest =
                 UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
-        Selector selector = createResolver(terms, nowMillis).createSelector(terms.toSelection(nowMillis));
+        RetentionWindow window = findWindow(nowMillis);
+        Selector selector = createResolver(terms, window).createSelector(terms.toSelection(nowMillis));
         String criteria = terms.describeCriteria();
         ObjectNode details = RepairStatusJson.describeSelector(selector, IdCounts.countIds(selector), criteria)
                 .put("apply", request.apply);
@@ -161,7 +166,7 @@ public final class RepairEndpoints {
                         key,
                         digest,
                         nowMillis,
-                        services.replicas().getContext().retentionMillis(),
+                        nowMillis - window.retainedFromMillis(),
                         Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OPEN_ID));
         Json.respond(context, Map.of("id", Long.toString(id)));
     }

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.search;
 
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.format.Json;
@@ -14,6 +15,7 @@ import dev.untaint.server.replica.ShardInspections;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -22,6 +24,7 @@ import java.util.function.BiConsumer;
 public final class LookupEndpoints {
     static final String MATCHES_PATH = AccessControl.INTERNAL_PATH + "matches";
     static final String STEPS_PATH = AccessControl.INTERNAL_PATH + "steps";
+    static final String WRITERS_PATH = AccessControl.INTERNAL_PATH + "writers";
     static final String COVERED_FROM_PATH = AccessControl.INTERNAL_PATH + "covered-from";
     static final String UNRECORDED_PATH = AccessControl.INTERNAL_PATH + "shards-with-unrecorded-commands";
     static final int MAX_REQUEST_STEPS = 1_000;
@@ -36,6 +39,7 @@ public final class LookupEndpoints {
         Routing routing = services.routing();
         routes.post(MATCHES_PATH, routing.onGroup(routing.asGroupList(this::prepareMatches)));
         routes.post(STEPS_PATH, routing.onGroup(routing.asGroupList(this::prepareSteps)));
+        routes.post(WRITERS_PATH, routing.onGroup(routing.asGroupList(this::prepareWriters)));
         routes.get(COVERED_FROM_PATH, routing.onGroup(this::getCoveredFrom));
         routes.get(UNRECORDED_PATH, routing.onGroup(this::listUnrecordedShards));
     }
@@ -92,6 +96,14 @@ public final class LookupEndpoints {
                 }
             }
         };
+    }
+
+    private Routing.ListWriter prepareWriters(Context context) {
+        long[] requestIds = Objects.requireNonNullElse(readSelector(context).requestIds(), new long[0]);
+        GroupHistory history = services.openHistory();
+        return json -> Arrays.stream(requestIds)
+                .filter(history::hasWritten)
+                .forEach(id -> Json.writeLine(json, Json.createObject().put("request_id", Ids.formatRequestId(id))));
     }
 
     private static Selector readSelector(Context context) {

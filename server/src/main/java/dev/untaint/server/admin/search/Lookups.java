@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Looks requests up in all log groups, through their {@link LookupEndpoints}. Thread-safe. */
@@ -73,6 +74,16 @@ public record Lookups(GroupCalls groups) implements RequestSource {
             }
             Thread.sleep(RECORDING_POLL_INTERVAL);
         }
+    }
+
+    @Override
+    public long[] selectWriterIds(long[] sortedIds) throws InterruptedException {
+        LongStream.Builder ids = LongStream.builder();
+        groups.interleave(
+                LookupEndpoints.WRITERS_PATH,
+                Codecs.get(Selector.class).encode(new Selector(null, 0, Long.MAX_VALUE, sortedIds, null)),
+                row -> ids.add(Json.getRequestId(row, "request_id")));
+        return ids.build().distinct().toArray();
     }
 
     /** Returns the row of each of {@code requestIds} that has a record, by its id. */
