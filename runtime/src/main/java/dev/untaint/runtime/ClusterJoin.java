@@ -153,7 +153,7 @@ public final class ClusterJoin {
             JoinExchange.Response response = JoinExchange.sendRequest(
                     address,
                     tls,
-                    new JoinExchange.Request(createNode(Member.NONE).toMember(), register));
+                    new JoinExchange.Request(createNode(Member.NONE).toMember(), register, false));
             require(response.refusal().isEmpty(), "%s cannot join: %s", options.name(), response.refusal());
             if (response.clusterFile().isEmpty()) {
                 throw new IOException("it is not a log node");
@@ -180,7 +180,7 @@ public final class ClusterJoin {
     }
 
     /** Returns those of the metadata group's nodes, and of the spares that may have replaced them. */
-    private static List<InetSocketAddress> listAddresses(ClusterFile cluster) {
+    static List<InetSocketAddress> listAddresses(ClusterFile cluster) {
         return Stream.<NodeConfig>concat(
                         cluster.getLogNodes(NodeIds.METADATA_GROUP).stream(), cluster.getSpareNodes().stream())
                 .map(node -> InetSocketAddress.createUnresolved(node.host(), node.port()))

@@ -9,6 +9,7 @@ import dev.untaint.core.host.ShardHost;
 import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
+import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -34,13 +35,15 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private final String service;
     private final boolean httpCallsEnabled;
     private final ContextTickets tickets;
+    private final MemberRegistration registration;
     private final CertificateMonitor certificates;
     private @Nullable ShardHost shards;
     private @Nullable ServiceHost code;
     private int runningCallCount;
 
     /** Without {@code httpCallsEnabled}, the ingress refuses calls, which would bypass the embedding application. */
-    ShardAdapter(ServiceProcessConfig node, NodeHost host, boolean httpCallsEnabled) {
+    ShardAdapter(ServiceProcessConfig node, NodeHost host, MemberRegistration registration, boolean httpCallsEnabled) {
+        this.registration = registration;
         this.service = node.service();
         this.httpCallsEnabled = httpCallsEnabled;
         this.certificates = host.getCertificates();
@@ -144,6 +147,9 @@ final class ShardAdapter implements IngressBackend, TransportListener {
 
     @Override
     public void onMessage(int senderNodeId, Message message) {
+        if (message instanceof PlacementMessage.Update) {
+            registration.onHeartbeatResponse();
+        }
         if (message instanceof ContextMessage context) {
             tickets.onMessage(senderNodeId, context);
         } else if (shards != null) {

@@ -30,6 +30,8 @@ import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.NodeHost;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,12 +58,13 @@ public final class ShardServer implements AutoCloseable {
     private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final NodeHost host;
+    private final MemberRegistration registration;
     private final ShardAdapter adapter;
     private final StoreDirectory stores;
     private final Set<CompletableFuture<CallResponse>> pendingResponses = ConcurrentHashMap.newKeySet();
     private @Nullable HttpServer httpServer;
 
-    private @Nullable Thread fileFollower;
+    private final List<Thread> pollers = new ArrayList<>();
     private boolean closed;
 
     /** The event loop answers no further call. */
@@ -69,7 +72,8 @@ public final class ShardServer implements AutoCloseable {
 
     private ShardServer(Path clusterFile, ServiceProcessConfig node, boolean httpCallsEnabled) {
         host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
-        adapter = new ShardAdapter(node, host, httpCallsEnabled);
+        registration = new MemberRegistration(node, host::getWrittenClusterFile);
+        adapter = new ShardAdapter(node, host, registration, httpCallsEnabled);
         stores = new StoreDirectory(node.dataDirectory(), host.getClusterFile().clusterId(), node.getNodeId());
     }
 
@@ -136,9 +140,7 @@ public final class ShardServer implements AutoCloseable {
             return;
         }
         closed = true;
-        if (fileFollower != null) {
-            fileFollower.interrupt();
-        }
+        pollers.forEach(Thread::interrupt);
         CompletableFuture<Boolean> drained = new CompletableFuture<>();
         host.getLoop().execute(() -> adapter.stop(() -> drained.complete(true)));
         if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -198,8 +200,11 @@ public final class ShardServer implements AutoCloseable {
             adapter.start(shards, code);
         });
         if (node instanceof JoinedNodeConfig joined) {
-            fileFollower = Thread.startVirtualThread(() -> ClusterJoin.followClusterFile(
-                    joined, host::getClusterFile, () -> loop.call(adapter::getLayoutVersion)));
+            pollers.add(Thread.startVirtualThread(() -> ClusterJoin.followClusterFile(
+                    joined, host::getClusterFile, () -> loop.call(adapter::getLayoutVersion))));
+        }
+        if (cluster.addedNodes().contains(node.name())) {
+            pollers.add(Thread.startVirtualThread(registration::maintainRegistration));
         }
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
         httpServer = new HttpServer(

@@ -26,8 +26,13 @@ public final class JoinExchange {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int READ_TIMEOUT_MILLIS = 5_000;
 
-    /** Without {@code register}, it asks only for the cluster file. */
-    public record Request(Member member, boolean register) {}
+    /**
+     * Without {@code register}, it asks only for the cluster file. A {@code member} with a node id is a running process
+     * that gets no response to its heartbeats, and keeps that id if the metadata group has lost it.
+     *
+     * @param wasMember the process has had such a response, so the layout has or had its service
+     */
+    public record Request(Member member, boolean register, boolean wasMember) {}
 
     /**
      * The response of a log node.

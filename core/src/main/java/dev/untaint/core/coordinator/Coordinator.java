@@ -13,6 +13,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.PlacementMessage;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.replacement.ReplacementTable;
 import java.util.HashMap;
 import java.util.List;
@@ -169,6 +170,15 @@ public final class Coordinator implements ReplicatedStateMachine {
                 state.getLayout().getTopology(),
                 state.getPlacement().createSnapshot(),
                 leader == null ? Map.of() : leader.getPlacementControl().listReports());
+    }
+
+    public boolean hasMember(int nodeId) {
+        return state.getPlacement().getTable().findMember(nodeId) != null;
+    }
+
+    /** Returns why {@code member} cannot be saved, or an empty string. */
+    public String findMemberConflict(Member member) {
+        return state.getPlacement().findConflict(member);
     }
 
     /** Returns whether and why the metadata group has stopped. */

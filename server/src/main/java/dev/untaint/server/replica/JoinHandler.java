@@ -2,6 +2,9 @@ package dev.untaint.server.replica;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.LogNodeContext;
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
@@ -23,16 +26,20 @@ final class JoinHandler {
             LogNodeContext node,
             @Nullable Coordinator coordinator,
             Consumer<JoinExchange.Response> respond) {
-        Member member = request.member().withNodeId(Member.NONE);
-        // The file of a large cluster takes milliseconds to serialize.
-        IntConsumer sendFile = nodeId ->
-                Thread.startVirtualThread(() -> respond.accept(new JoinExchange.Response(file.toJson(), nodeId, "")));
+        Member member = request.member();
+        boolean isRunning = member.nodeId() != Member.NONE;
+        // The file of a large cluster takes milliseconds to serialize, and a running process has it.
+        IntConsumer sendFile = nodeId -> Thread.startVirtualThread(
+                () -> respond.accept(new JoinExchange.Response(isRunning ? "" : file.toJson(), nodeId, "")));
         if (!request.register() || coordinator == null || !coordinator.isLeader()) {
             sendFile.accept(Member.NONE);
-        } else if (file.nodes().stream().anyMatch(listed -> listed.name().equalsIgnoreCase(member.name()))) {
-            respond.accept(JoinExchange.Response.createRefusal("the cluster file has a node named " + member.name()));
-        } else if (!coordinator.getLayoutStatus().topology().hasService(member.service())) {
-            respond.accept(JoinExchange.Response.createRefusal("the cluster has no service named " + member.service()));
+            return;
+        }
+        String refusal = findRefusal(request, file, coordinator);
+        if (!refusal.isEmpty()) {
+            respond.accept(JoinExchange.Response.createRefusal(refusal));
+        } else if (isRunning && (coordinator.hasMember(member.nodeId()) || isListed(member, file))) {
+            sendFile.accept(member.nodeId());
         } else {
             var action = new AuditEntry.Action(
                     node.clusterClock().findMillis().orElse(0),
@@ -52,5 +59,34 @@ final class JoinHandler {
                         }
                     });
         }
+    }
+
+    private static String findRefusal(JoinExchange.Request request, ClusterFile file, Coordinator coordinator) {
+        Member member = request.member();
+        int nodeId = member.nodeId();
+        Topology topology = coordinator.getLayoutStatus().topology();
+        if (isListed(member, file)) {
+            return "";
+        } else if (file.nodes().stream().anyMatch(listed -> listed.name().equalsIgnoreCase(member.name()))) {
+            return "the cluster file has a node named " + member.name();
+        } else if (!topology.hasService(member.service()) && (nodeId == Member.NONE || !request.wasMember())) {
+            return "the cluster has no service named " + member.service();
+        } else if (nodeId == Member.NONE) {
+            return "";
+        }
+        ShardInfo shard = topology.findShard(nodeId);
+        boolean isFree = (NodeIds.isShard(nodeId) || NodeIds.isJoinedNode(nodeId))
+                && (shard == null
+                        ? NodeIds.isJoinedNode(nodeId) || request.wasMember()
+                        : shard.service().equals(member.service()))
+                && file.nodes().stream().noneMatch(listed -> listed.getNodeId() == nodeId);
+        return isFree
+                ? coordinator.findMemberConflict(member)
+                : "node id " + nodeId + " is not available to " + member.name();
+    }
+
+    private static boolean isListed(Member member, ClusterFile file) {
+        return file.getServiceNodes().stream()
+                .anyMatch(listed -> listed.name().equals(member.name()) && listed.getNodeId() == member.nodeId());
     }
 }

@@ -13,11 +13,14 @@ import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.CertificateIssuer;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import dev.untaint.runtime.ClusterJoin;
 import dev.untaint.runtime.EmbeddedShard;
 import dev.untaint.runtime.JoinOptions;
 import dev.untaint.testkit.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -84,6 +87,34 @@ class JoinTest {
             admin.setProcessState(NAME, "removed");
             assertThatThrownBy(() -> ClusterJoin.registerProcess(createOptions(file, NAME, "s0")))
                     .hasMessageContaining("has been removed");
+        }
+    }
+
+    @Test
+    void runningProcessWitnessesTheLossOfItsOwnRegistration() throws Exception {
+        ClusterDirectory clusterDirectory = ClusterDirectory.create(
+                directory.resolve("cluster"),
+                Scripts.createSpec(1).basePort(Ports.findFreeRange(30)).build());
+        try (InProcessCluster cluster = InProcessCluster.start(clusterDirectory, new ScriptApplication());
+                AdminClient admin = new AdminClient(cluster.getClusterFile());
+                ServiceClient services = new ServiceClient(cluster.getClusterFile())) {
+            ClusterFile file = cluster.getClusterFile();
+            Scripts.setValue(services, "user", "k", "acknowledged");
+            CertificateIssuer.issueJoinCertificate(file, NAME, "s0", "127.0.0.1", Instant.now());
+            Path joinedFile = ClusterJoin.registerProcess(createOptions(file, NAME, "s0"));
+            try (EmbeddedShard _ = EmbeddedShard.start(joinedFile, NAME, new ScriptApplication())) {
+                waitForShard(admin, shard -> NAME.equals(shard.standby()) && shard.standbyCurrent());
+                cluster.close();
+
+                for (LogNodeConfig node : file.getLogNodes()) {
+                    Files.move(node.dataDirectory(), directory.resolve(node.name()));
+                    cluster.startNode(node.name());
+                }
+
+                await().atMost(Duration.ofMinutes(1))
+                        .untilAsserted(() -> assertThatThrownBy(admin::getClusterStatus)
+                                .hasMessageContaining("s0-0 has acknowledgements that this log lacks"));
+            }
         }
     }
 
