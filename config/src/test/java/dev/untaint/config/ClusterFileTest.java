@@ -130,7 +130,8 @@ class ClusterFileTest {
                             .replaceAll("(\"tracking_enabled\" ?: ?)true", "$1false"));
             Thread.sleep(1_200);
             ClusterFile original = createCluster("one", 7500);
-            original.withNodes(original.nodes(), List.of(original.getNode(17).name())).write(file);
+            original.withNodes(original.nodes(), List.of(original.getNode(17).name()))
+                    .write(file);
             Thread.sleep(1_200);
             createCluster("one", 7300).write(file);
 

@@ -1,8 +1,5 @@
 package dev.untaint.history;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
-import org.rocksdb.Options;
 import dev.untaint.core.history.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /**
  * Moves the files of a {@link BaseStore} into a checkpoint, which has no subdirectories, and back. There each name

@@ -62,7 +62,10 @@ public final class ClusterGrowth implements AutoCloseable {
         Layout layout = admin.getLayout();
         int index = listNodes(service).size();
         require(
-                layout.shards().stream().filter(shard -> shard.service().equals(service)).count() <= index,
+                layout.shards().stream()
+                                .filter(shard -> shard.service().equals(service))
+                                .count()
+                        <= index,
                 "the cluster file lacks shards of service %s; use a copy that has them all",
                 service);
         require(index > 0, "the cluster has no service named %s", service);

@@ -163,7 +163,9 @@ final class CheckpointStore {
                 Files.createDirectory(getStateDirectory(DurableFiles.recreateDirectory(stagingDirectory)));
         try {
             checkpoint.writeTo(stateDirectory);
-            publishCheckpoint(stagingDirectory, new CheckpointManifest(lastEntry, syncAndDigestFiles(checkpoint, stateDirectory)));
+            publishCheckpoint(
+                    stagingDirectory,
+                    new CheckpointManifest(lastEntry, syncAndDigestFiles(checkpoint, stateDirectory)));
             parity.retainFiles(newest, getStateDirectory(getDirectory(newest)));
         } finally {
             FileUtils.deleteFully(stagingDirectory);
@@ -204,7 +206,8 @@ final class CheckpointStore {
     }
 
     /** Skips the hard links to files of the previous checkpoint, which are already fsynced and hashed. */
-    private List<CheckpointManifest.StateFile> syncAndDigestFiles(Checkpoint checkpoint, Path stateDirectory) throws IOException {
+    private List<CheckpointManifest.StateFile> syncAndDigestFiles(Checkpoint checkpoint, Path stateDirectory)
+            throws IOException {
         Path previousDirectory = getStateDirectory(getDirectory(newest));
         Map<String, CheckpointManifest.StateFile> previousFiles = new HashMap<>();
         newest.files().forEach(file -> previousFiles.put(file.name(), file));
@@ -227,7 +230,8 @@ final class CheckpointStore {
         try {
             checkpoint.verifyFile(file);
         } catch (CorruptStateException | CorruptHistoryException corruption) {
-            // Without the cause, which would start a repair of the previous checkpoint. A restart writes the file again.
+            // Without the cause, which would start a repair of the previous checkpoint. A restart writes the file
+            // again.
             throw new IOException("a new file is corrupt: " + corruption.getMessage());
         }
     }

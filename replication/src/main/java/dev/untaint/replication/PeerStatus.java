@@ -18,8 +18,8 @@ record PeerStatus(
         long term,
         TermIndex lastEntry,
         Health health,
-boolean isServing,
-boolean hasBeenCurrent,
+        boolean isServing,
+        boolean hasBeenCurrent,
         @Nullable LogLineage lineage) {
     private static final Codec<Encoded> CODEC = Codecs.get(Encoded.class);
 
@@ -28,8 +28,8 @@ boolean hasBeenCurrent,
             long lastTerm,
             long lastIndex,
             Health health,
-boolean isServing,
-boolean hasBeenCurrent,
+            boolean isServing,
+            boolean hasBeenCurrent,
             @Nullable LogLineage lineage) {}
 
     /** The ordinals are the wire format. */
@@ -59,7 +59,12 @@ boolean hasBeenCurrent,
         try {
             Encoded status = CODEC.decode(connection.readBytes());
             return new PeerStatus(
-                    status.term, TermIndex.valueOf(status.lastTerm, status.lastIndex), status.health, status.isServing, status.hasBeenCurrent, status.lineage);
+                    status.term,
+                    TermIndex.valueOf(status.lastTerm, status.lastIndex),
+                    status.health,
+                    status.isServing,
+                    status.hasBeenCurrent,
+                    status.lineage);
         } catch (MalformedDataException | IllegalArgumentException e) {
             throw new IOException("malformed status: " + e.getMessage(), e);
         }
@@ -112,7 +117,7 @@ boolean hasBeenCurrent,
     }
 
     private void writeTo(PeerConnection connection) throws IOException {
-        connection.writeBytes(
-                CODEC.encode(new Encoded(term, lastEntry.getTerm(), lastEntry.getIndex(), health, isServing, hasBeenCurrent, lineage)));
+        connection.writeBytes(CODEC.encode(new Encoded(
+                term, lastEntry.getTerm(), lastEntry.getIndex(), health, isServing, hasBeenCurrent, lineage)));
     }
 }

@@ -150,7 +150,10 @@ final class RatisSession implements Closeable {
         return new PeerStatus(
                 getInfo().getCurrentTerm(),
                 lastEntry,
-                isCaughtUp() ? PeerStatus.Health.CAUGHT_UP : PeerStatus.Health.RECOVERING, isServing(), context.guard().hasBeenCurrent(), null);
+                isCaughtUp() ? PeerStatus.Health.CAUGHT_UP : PeerStatus.Health.RECOVERING,
+                isServing(),
+                context.guard().hasBeenCurrent(),
+                null);
     }
 
     /** Raises the bounds in the lineage by what Ratis has learned since the last call. Only the supervisor calls it. */

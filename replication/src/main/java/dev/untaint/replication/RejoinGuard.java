@@ -65,7 +65,9 @@ final class RejoinGuard {
                     .toList());
             if (lineage.admitReplica(assessment, received.size() == statuses.size()) && assessment.isInitialized()) {
                 lowerVoteFloor(assessment.getLastEntry(List.copyOf(statuses.keySet())));
-                if (statuses.entrySet().stream().anyMatch(peer -> assessment.isMember(peer.getKey()) && peer.getValue().hasBeenCurrent())) {
+                if (statuses.entrySet().stream()
+                        .anyMatch(peer -> assessment.isMember(peer.getKey())
+                                && peer.getValue().hasBeenCurrent())) {
                     markCurrent();
                 }
             } else if (lineage.hasDiverged()) {

@@ -457,7 +457,8 @@ final class ReplicaSupervisor implements RaftReplica {
         PeerStatus status = lineage.createStatus(
                 () -> stored != null ? stored : requireSession().getStatus());
         return status.health() == PeerStatus.Health.RECOVERING && quarantine.hasLostData()
-                ? new PeerStatus(status.term(), status.lastEntry(), PeerStatus.Health.TRUNCATED, false, false, status.lineage())
+                ? new PeerStatus(
+                        status.term(), status.lastEntry(), PeerStatus.Health.TRUNCATED, false, false, status.lineage())
                 : status;
     }
 

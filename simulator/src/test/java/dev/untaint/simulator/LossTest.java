@@ -1,7 +1,5 @@
 package dev.untaint.simulator;
 
-import dev.untaint.core.record.StoredRecord;
-import dev.untaint.core.history.History;
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FIELD;
@@ -21,8 +19,10 @@ import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.history.History;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.store.InMemoryStore;
@@ -313,7 +313,9 @@ class LossTest {
         old.acceptLoss();
         scenario.runFor(5_000);
 
-        History history = Objects.requireNonNull(cluster.getGroupLog(1).findLeader()).getStateMachine().getHistory();
+        History history = Objects.requireNonNull(cluster.getGroupLog(1).findLeader())
+                .getStateMachine()
+                .getHistory();
         List<StoredRecord> records = new ArrayList<>();
         history.scan(0, history.getEndOffset(), records::add);
         assertThat(records).isEmpty();
@@ -394,7 +396,8 @@ class LossTest {
 
     private void moveStreamOfB(int group) {
         submit(new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(1, group)));
-        scenario.waitUntil("the move is complete", () -> !cluster.getDurableState().hasTransfer());
+        scenario.waitUntil(
+                "the move is complete", () -> !cluster.getDurableState().hasTransfer());
     }
 
     private void runRepair(long windowMillis, int expectedEpoch) {

@@ -33,8 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which witnesses a log waits for, and which of two histories wins. The cluster starts with one log group. */
 class LossWitnessTest {
-    private final Scenario scenario = new Scenario(
-            new ClusterOptions(1, 2, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+    private final Scenario scenario =
+            new Scenario(new ClusterOptions(1, 2, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
     private final Cluster cluster = scenario.getCluster();
 
     @ParameterizedTest
@@ -156,16 +156,22 @@ class LossWitnessTest {
 
     @Test
     void runningStandbyStopsALaterHistoryThatAnotherProcessHasWritten() {
-        var replicated = new Scenario(new ClusterOptions(1, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+        var replicated = new Scenario(
+                new ClusterOptions(1, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
         Cluster nodes = replicated.getCluster();
         replicated.runCommand(USER, B, set(500));
         replicated.runFor(8_000);
         ShardNode home = replicated.getShard(B);
-        ShardNode witness = nodes.getShardNodes(B.service()).stream().filter(node -> !node.equals(home)).findFirst().orElseThrow();
+        ShardNode witness = nodes.getShardNodes(B.service()).stream()
+                .filter(node -> !node.equals(home))
+                .findFirst()
+                .orElseThrow();
         // Only the standby's polls for the shard of B get through later, so that no other stream witnesses the loss.
         replicated.holdMessages(envelope -> envelope.sender() == witness.getNodeId() && envelope.route() == null);
         var polls = replicated.holdMessages(envelope -> envelope.sender() == witness.getNodeId());
-        nodes.getShardNodes().stream().filter(node -> !node.equals(witness)).forEach(node -> node.getProcess().crash());
+        nodes.getShardNodes().stream()
+                .filter(node -> !node.equals(witness))
+                .forEach(node -> node.getProcess().crash());
         GroupBackup.createEmpty(nodes, 0).restore();
         home.restart(SimulatedStore.Recovery.WIPED);
         replicated.waitUntilServing(B);
@@ -189,7 +195,8 @@ class LossWitnessTest {
         cluster.startGroup();
         for (LayoutChange change : List.of(new LayoutChange.AddGroup(1), new LayoutChange.MoveStream(1, 1))) {
             submit(new MetadataCommand.ChangeLayout(change));
-            scenario.waitUntil(change + " is complete", () -> !cluster.getDurableState().hasTransfer());
+            scenario.waitUntil(
+                    change + " is complete", () -> !cluster.getDurableState().hasTransfer());
         }
     }
 
@@ -201,7 +208,8 @@ class LossWitnessTest {
 
     private void submit(MetadataCommand command) {
         List<CommandResult> results = new ArrayList<>();
-        Coordinator coordinator = Objects.requireNonNull(cluster.getMetadataLog().findLeader()).getStateMachine();
+        Coordinator coordinator =
+                Objects.requireNonNull(cluster.getMetadataLog().findLeader()).getStateMachine();
         coordinator.submit(command, results::add);
         scenario.waitUntil(command + " is applied", () -> !results.isEmpty());
         assertThat(results).singleElement().isInstanceOf(CommandResult.Accepted.class);

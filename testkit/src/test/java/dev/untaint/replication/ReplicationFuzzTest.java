@@ -61,7 +61,8 @@ class ReplicationFuzzTest {
                 .addEntries(LogEntryProto.newBuilder().setTerm(3).setIndex(7))
                 .build());
         sender.sendProgress();
-        new PeerStatus(3, TermIndex.valueOf(3, 7), PeerStatus.Health.CAUGHT_UP, true, true, LogLineage.EMPTY).sendReply(sender);
+        new PeerStatus(3, TermIndex.valueOf(3, 7), PeerStatus.Health.CAUGHT_UP, true, true, LogLineage.EMPTY)
+                .sendReply(sender);
         sender.getOutput().flush();
         Fuzzer.fuzzDecoder(
                 _ -> output.written.toByteArray(),

@@ -1,11 +1,11 @@
 package dev.untaint.testkit;
 
-import dev.untaint.core.cluster.NodeIds;
 import static dev.untaint.testkit.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
 import dev.untaint.launcher.ClusterSpec;

@@ -1,10 +1,10 @@
 package dev.untaint.transport;
 
-import org.jspecify.annotations.Nullable;
 import dev.untaint.core.cluster.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of a connection's first frame.

@@ -1,7 +1,7 @@
 package dev.untaint.transport;
 
-import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
@@ -201,14 +201,19 @@ public final class Transport implements Network, AutoCloseable {
         String service =
                 clusterFile.get().getNode(nodeId) instanceof ServiceProcessConfig process ? process.service() : null;
         return new Handshake(
-                Handshake.createIdentity(clusterIdentity, service), nodeId, receiverNodeId, incarnation, ++handshakeCount);
+                Handshake.createIdentity(clusterIdentity, service),
+                nodeId,
+                receiverNodeId,
+                incarnation,
+                ++handshakeCount);
     }
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
     Peer authenticate(Handshake handshake, Channel channel) {
         if (!handshake.identity().startsWith(clusterIdentity)) {
-            throw new ProtocolViolationException("the peer has another cluster_id or tracking_enabled, or another initial"
-                    + " layout, as when added_nodes lacks a node; this node has " + clusterIdentity);
+            throw new ProtocolViolationException(
+                    "the peer has another cluster_id or tracking_enabled, or another initial"
+                            + " layout, as when added_nodes lacks a node; this node has " + clusterIdentity);
         }
         if (handshake.receiverNodeId() != nodeId || handshake.senderNodeId() == nodeId) {
             throw new ProtocolViolationException("node %d got a handshake from node %d for node %d"

@@ -1,13 +1,12 @@
 package dev.untaint.transport;
 
-import dev.untaint.config.ServiceNodeConfig;
-import dev.untaint.config.NodeConfig;
-import dev.untaint.config.ClusterFile;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
 import dev.untaint.core.message.StreamMessage.Fetch;
 import io.netty.buffer.ByteBuf;
@@ -15,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -128,10 +128,24 @@ class TransportTest extends TransportTestBase {
         nodes.set(
                 nodes.indexOf(last),
                 new ServiceNodeConfig(
-                        "last", service, index, last.shardId(), 0, last.host(), last.port(), last.httpUrl(),
-                        last.dataDirectory(), last.pidFile()));
+                        "last",
+                        service,
+                        index,
+                        last.shardId(),
+                        0,
+                        last.host(),
+                        last.port(),
+                        last.httpUrl(),
+                        last.dataDirectory(),
+                        last.pidFile()));
         return new ClusterFile(
-                cluster.clusterId(), "test", Map.of(), cluster.settings(), cluster.adminTokenFile(), nodes, List.of("last"));
+                cluster.clusterId(),
+                "test",
+                Map.of(),
+                cluster.settings(),
+                cluster.adminTokenFile(),
+                nodes,
+                List.of("last"));
     }
 
     private void assertRefused(ClusterFile senderFile, int senderNodeId) {

@@ -1,9 +1,9 @@
 package dev.untaint.core.cluster;
 
-import java.util.function.IntSupplier;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.ShardMessage;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 public record LogNodeContext(
         int nodeId,
         Supplier<Topology> topology,
- IntSupplier fileGroupCount,
+        IntSupplier fileGroupCount,
         Environment environment,
         ClusterClock clusterClock,
         long retentionMillis,
@@ -27,7 +27,7 @@ public record LogNodeContext(
     public LogNodeContext(
             int nodeId,
             Supplier<Topology> topology,
- IntSupplier fileGroupCount,
+            IntSupplier fileGroupCount,
             Environment environment,
             ClusterClock clusterClock,
             long retentionMillis,
@@ -35,7 +35,8 @@ public record LogNodeContext(
             MemoryBudget tracerBudget) {
         this(
                 nodeId,
-                topology, fileGroupCount,
+                topology,
+                fileGroupCount,
                 environment,
                 clusterClock,
                 retentionMillis,
@@ -46,7 +47,15 @@ public record LogNodeContext(
 
     public LogNodeContext withEnvironment(Environment other) {
         return new LogNodeContext(
-                nodeId, topology, fileGroupCount, other, clusterClock, retentionMillis, maxClosureSize, tracerBudget, shardAddresses);
+                nodeId,
+                topology,
+                fileGroupCount,
+                other,
+                clusterClock,
+                retentionMillis,
+                maxClosureSize,
+                tracerBudget,
+                shardAddresses);
     }
 
     public int getGroup() {

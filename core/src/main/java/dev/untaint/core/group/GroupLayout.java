@@ -1,6 +1,5 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.LayoutState.Transfer;
@@ -14,6 +13,7 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.history.OwnedHistory;
 import dev.untaint.core.history.StoredStream;
+import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.CopyCursor;
 import dev.untaint.core.message.CopyPage;
@@ -103,7 +103,8 @@ final class GroupLayout {
 
     void apply(GroupCommand.LayoutCommand command) {
         switch (command) {
-            case GroupCommand.FollowLayout(LayoutState next, boolean appliesLostMoves) -> followLayout(next, appliesLostMoves);
+            case GroupCommand.FollowLayout(LayoutState next, boolean appliesLostMoves) ->
+                followLayout(next, appliesLostMoves);
             case GroupCommand.AbortHandover(long sequence) -> {
                 if (isUndecided(sequence)) {
                     abortedSequence = sequence;

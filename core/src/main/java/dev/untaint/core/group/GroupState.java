@@ -1,6 +1,5 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.record.RecordView;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
@@ -12,6 +11,7 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.FoldBases;
@@ -345,7 +345,7 @@ final class GroupState {
         PreparedRepair last = committed.getLast();
         boolean unfinished = last.shardsWithWork().stream()
                 .filter(layout::holdsStream)
-.anyMatch(shardId -> getStream(shardId).summary().finishedEpoch()
+                .anyMatch(shardId -> getStream(shardId).summary().finishedEpoch()
                         < last.closure().epoch());
         return unfinished ? last : null;
     }

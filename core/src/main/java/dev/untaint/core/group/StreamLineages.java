@@ -74,8 +74,7 @@ public final class StreamLineages {
             }
             long originMillis = get(shardId).originMillis();
             isOtherHistory = originMillis != 0 && originMillis != receipt.mark().originMillis();
-            presentSinceMillis = Math.max(
-                    originMillis, state.getStreamOwners().getWriterEpoch(shardId, nodeId));
+            presentSinceMillis = Math.max(originMillis, state.getStreamOwners().getWriterEpoch(shardId, nodeId));
         } else if (receipt.getWriterEpoch() > 0
                 && state.getLayout().getTopology().findShard(shardId) == null) {
             presentSinceMillis = state.getLineage().getOriginMillis(); // The log may have lost the shard's split.
@@ -86,8 +85,7 @@ public final class StreamLineages {
         boolean isSuperseded = receipt.hasSteps()
                 ? state.hasSteps() && receipt.timeMillis() < presentSinceMillis
                 : isOtherHistory || receipt.getWriterEpoch() < presentSinceMillis;
-        return isSuperseded
-                        || state.getLineage().getAcceptance().covers(receipt.mark())
+        return isSuperseded || state.getLineage().getAcceptance().covers(receipt.mark())
                 ? Verdict.OBSOLETE_STORE
                 : Verdict.LOG_LOSS;
     }

@@ -125,7 +125,9 @@ public final class LineageState {
         }
         return resuming
                 ? LogIds.getName(logId) + " resumes after an accepted loss, for which it needs "
-                        + (logId == LogIds.METADATA ? "every log group of the cluster file" : "the other groups and its shards")
+                        + (logId == LogIds.METADATA
+                                ? "every log group of the cluster file"
+                                : "the other groups and its shards")
                 : "";
     }
 

@@ -1,7 +1,5 @@
 package dev.untaint.core.loss;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ReconcileLoop;
@@ -14,6 +12,8 @@ import dev.untaint.core.message.LineageMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides, for one term, whether the leader of a log may act. It runs on the owner thread.
@@ -103,7 +103,11 @@ public final class LossGuard {
         startMillis = node.getMonotonicMillis();
         // An earlier leader since the restart has logged whether it was unchecked itself.
         unchecked = state.isUnchecked() || !log.hasBeenCurrent();
-        fileLogIds = IntStream.range(0, state.getLogId() == LogIds.METADATA ? node.fileGroupCount().getAsInt() : 0)
+        fileLogIds = IntStream.range(
+                        0,
+                        state.getLogId() == LogIds.METADATA
+                                ? node.fileGroupCount().getAsInt()
+                                : 0)
                 .boxed()
                 .toList();
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);
@@ -177,8 +181,7 @@ public final class LossGuard {
     }
 
     private boolean mayConfirm(int logId) {
-        return logId != NodeIds.METADATA_GROUP
-                || listAwaitedLogIds().stream().allMatch(other -> other == logId);
+        return logId != NodeIds.METADATA_GROUP || listAwaitedLogIds().stream().allMatch(other -> other == logId);
     }
 
     /** Takes the checks and their confirmations, and ignores other messages. */

@@ -11,6 +11,11 @@ import java.util.List;
  * @param unreachableNames the nodes that did not respond to its own last probes
  */
 public record NodeReport(
-        String clusterId, String name, boolean isReady, List<String> unreachableNames, ReplacementTable table, DiskReport disk) {
+        String clusterId,
+        String name,
+        boolean isReady,
+        List<String> unreachableNames,
+        ReplacementTable table,
+        DiskReport disk) {
     public static final Codec<NodeReport> CODEC = Codecs.get(NodeReport.class);
 }

@@ -1,9 +1,9 @@
 package dev.untaint.core.replacement;
 
-import java.util.function.Predicate;
 import dev.untaint.core.cluster.NodeIds;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

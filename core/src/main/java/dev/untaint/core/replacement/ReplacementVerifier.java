@@ -49,9 +49,8 @@ public final class ReplacementVerifier {
                 .merge(provenTable);
         // A spare's own replacement describes its files, which only an operator removes.
         List<Replacement> refuted = own.table().replacements().stream()
-                .filter(saved -> own.table().findBySpare(own.name()) == null
-                        && !isConfirmed(saved)
-                        && isRefuted(saved, reports))
+                .filter(saved ->
+                        own.table().findBySpare(own.name()) == null && !isConfirmed(saved) && isRefuted(saved, reports))
                 .toList();
         refutationCounts.keySet().retainAll(refuted);
         refuted.forEach(saved -> refutationCounts.merge(saved, 1, Integer::sum));
@@ -91,7 +90,9 @@ public final class ReplacementVerifier {
     }
 
     private static long getLastUseMillis(List<NodeReport> reports) {
-        return reports.stream().mapToLong(report -> report.disk().lastUseMillis()).reduce(0, Math::max);
+        return reports.stream()
+                .mapToLong(report -> report.disk().lastUseMillis())
+                .reduce(0, Math::max);
     }
 
     private static boolean isOfGroup(Replacement replacement, NodeReport report) {

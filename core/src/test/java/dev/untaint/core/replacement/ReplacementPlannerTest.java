@@ -128,6 +128,12 @@ class ReplacementPlannerTest {
 
     private NodeReport createReport(String name) {
         List<String> unreachableNames = namesThatReachAll.contains(name) ? List.of() : List.copyOf(downNames);
-        return new NodeReport("cluster", name, !unreadyNames.contains(name), unreachableNames, ReplacementTable.EMPTY, DiskReport.EMPTY);
+        return new NodeReport(
+                "cluster",
+                name,
+                !unreadyNames.contains(name),
+                unreachableNames,
+                ReplacementTable.EMPTY,
+                DiskReport.EMPTY);
     }
 }

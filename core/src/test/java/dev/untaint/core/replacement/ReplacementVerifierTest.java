@@ -39,7 +39,8 @@ class ReplacementVerifierTest {
         NodeReport emptied = createReport("log-0-1", EMPTY, 0);
 
         assertThat(runRounds(emptied, survivor)).isEqualTo(CLAIM);
-        assertThat(runRounds(survivor, emptied, createReport("log-0-2", EMPTY, 1))).isEqualTo(CLAIM);
+        assertThat(runRounds(survivor, emptied, createReport("log-0-2", EMPTY, 1)))
+                .isEqualTo(CLAIM);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.history.HistoryCheckpoint;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.group.GroupSnapshot;
@@ -8,6 +7,7 @@ import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.history.HistoryCheckpoint;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.replication.Checkpoint;
 import dev.untaint.replication.RaftReplica;

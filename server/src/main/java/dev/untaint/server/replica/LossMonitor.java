@@ -1,7 +1,5 @@
 package dev.untaint.server.replica;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.TimeUnit;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.lineage.LossAcceptance;
 import dev.untaint.core.loss.LineageState;
@@ -12,6 +10,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

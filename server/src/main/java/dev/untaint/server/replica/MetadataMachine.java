@@ -19,14 +19,22 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
     private final RaftReplica groupLog;
 
     private MetadataMachine(
-            Coordinator coordinator, FailureGuard guard, ClusterClock clusterClock, LongSupplier groupUseMillis, RaftReplica groupLog) {
+            Coordinator coordinator,
+            FailureGuard guard,
+            ClusterClock clusterClock,
+            LongSupplier groupUseMillis,
+            RaftReplica groupLog) {
         super(coordinator, guard, clusterClock);
         this.groupUseMillis = groupUseMillis;
         this.groupLog = groupLog;
     }
 
     static MetadataMachine open(
-            LogNodeContext node, RaftReplica log, @Nullable Path checkpointDirectory, LongSupplier groupUseMillis, RaftReplica groupLog)
+            LogNodeContext node,
+            RaftReplica log,
+            @Nullable Path checkpointDirectory,
+            LongSupplier groupUseMillis,
+            RaftReplica groupLog)
             throws IOException {
         MetadataSnapshot snapshot = checkpointDirectory == null
                 ? MetadataSnapshot.EMPTY
@@ -36,7 +44,8 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
                 new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot),
                 guard,
                 node.clusterClock(),
-                groupUseMillis, groupLog);
+                groupUseMillis,
+                groupLog);
     }
 
     /** The metadata group can be idle for weeks. It is in use whenever log group 0, on the same disk, is. */

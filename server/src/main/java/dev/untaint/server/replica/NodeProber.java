@@ -1,10 +1,10 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.replacement.DiskReport;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.replacement.DiskReport;
 import dev.untaint.core.replacement.NodeReport;
 import dev.untaint.core.replacement.ReplacementTable;
 import java.io.IOException;
@@ -69,7 +69,8 @@ final class NodeProber implements AutoCloseable {
 
     /** A node that refuses the probe, or whose certificate is invalid, is reachable and not ready. */
     private @Nullable NodeReport probeNode(NodeConfig node) {
-        NodeReport unready = new NodeReport(clusterId, node.name(), false, List.of(), ReplacementTable.EMPTY, DiskReport.EMPTY);
+        NodeReport unready =
+                new NodeReport(clusterId, node.name(), false, List.of(), ReplacementTable.EMPTY, DiskReport.EMPTY);
         try {
             HttpResponse<byte[]> response = http.send(
                     HttpRequest.newBuilder(node.getBaseUrl().resolve(ReplacementMonitor.REPORT_PATH))

@@ -1,12 +1,12 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.Leases;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
@@ -92,7 +92,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         context = new LogNodeContext(
                 config.getNodeId(),
                 () -> getTopology(initialTopology),
-() -> fileGroupCount,
+                () -> fileGroupCount,
                 environment,
                 host.getLoop().call(() -> new ClusterClock(config.getNodeId(), () -> fileGroupCount, environment)),
                 TimeUnit.SECONDS.toMillis(clusterFile.settings().retentionSeconds()),
@@ -143,8 +143,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     1,
                     METADATA_CHECKPOINT_BYTES,
                     (log, _, checkpointDirectory) -> {
-                        MetadataMachine machine =
-                                MetadataMachine.open(context, log, checkpointDirectory, this::getGroupUseMillis, replicas.getFirst().log);
+                        MetadataMachine machine = MetadataMachine.open(
+                                context, log, checkpointDirectory, this::getGroupUseMillis, replicas.getFirst().log);
                         metadata = machine;
                         losses.setLineage(machine.machine.getLineage());
                         return machine;
@@ -189,8 +189,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         replicas.add(new Replica(
                 name,
                 RaftReplica.start(
-                        options.withPeerChecks(
-                                createPeerTls(), clusterFile.describeFixedProperties(), spareNames),
+                        options.withPeerChecks(createPeerTls(), clusterFile.describeFixedProperties(), spareNames),
                         host.getLoop(),
                         factory),
                 port));

@@ -1,10 +1,5 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.replication.RaftReplica;
-import dev.untaint.core.replacement.ReplacementVerifier;
-import dev.untaint.core.replacement.DiskReport;
-import dev.untaint.core.loss.LogIds;
-import java.util.HashMap;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ClusterFileWatcher;
 import dev.untaint.config.LogNodeConfig;
@@ -14,12 +9,17 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.loss.LogIds;
+import dev.untaint.core.replacement.DiskReport;
 import dev.untaint.core.replacement.NodeReport;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementPlanner;
 import dev.untaint.core.replacement.ReplacementTable;
+import dev.untaint.core.replacement.ReplacementVerifier;
+import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,8 @@ public final class ReplacementMonitor implements AutoCloseable {
 
     /** {@code isReady} refers to the role that the node has under {@code appliedTable}. */
     public NodeReport createReport(boolean isReady, ReplacementTable appliedTable) {
-        return new NodeReport(watcher.getCurrent().clusterId(), nodeName, isReady, unreachableNames, appliedTable, disk);
+        return new NodeReport(
+                watcher.getCurrent().clusterId(), nodeName, isReady, unreachableNames, appliedTable, disk);
     }
 
     /** Does nothing in a cluster without spares. {@code replicas} is null unless the node runs any. */

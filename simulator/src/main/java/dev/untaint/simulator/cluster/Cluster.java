@@ -123,7 +123,7 @@ public final class Cluster {
         return new LogNodeContext(
                 nodeId,
                 this::getTopology,
-this::getStartedGroupCount,
+                this::getStartedGroupCount,
                 environment,
                 clock,
                 retentionMillis,

@@ -79,7 +79,8 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
         if (term > leaderTerm) {
             stepDown();
         }
-        hasBeenCurrent |= appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term;
+        hasBeenCurrent |=
+                appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term;
         leaderReplica = currentLeaderReplica;
         stepDownMicros = nextStepDownMicros;
     }

@@ -1,8 +1,8 @@
 package dev.untaint.testkit.security;
 
-import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.message.CallMessage;

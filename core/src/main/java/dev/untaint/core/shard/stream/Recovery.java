@@ -1,8 +1,8 @@
 package dev.untaint.core.shard.stream;
 
-import dev.untaint.core.record.RecordView;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.Mutation;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.untaint.core.shard.stream;
 
-import dev.untaint.core.record.RecordView;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.store.CorruptStoreException;
 import dev.untaint.core.store.FailedStoreException;

@@ -200,7 +200,8 @@ public final class LocalReplicas {
         Coordinator coordinator = getLeadingCoordinator();
         List<Integer> groups = coordinator.listAwaitedGroups();
         if (!groups.isEmpty()) {
-            throw ApiException.createUnavailable("the coordinator waits until these log groups have checked its log: " + groups);
+            throw ApiException.createUnavailable(
+                    "the coordinator waits until these log groups have checked its log: " + groups);
         }
         return coordinator;
     }
