@@ -17,6 +17,7 @@ import dev.untaint.core.shard.IngressRequest;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Limits;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.handler.Outcomes;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardAdapter implements IngressBackend, TransportListener {
     private final String service;
     private final boolean httpCallsEnabled;
+    private final Limits limits;
     private final ContextTickets tickets;
     private final MemberRegistration registration;
     private final CertificateMonitor certificates;
@@ -42,7 +44,13 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private int runningCallCount;
 
     /** Without {@code httpCallsEnabled}, the ingress refuses calls, which would bypass the embedding application. */
-    ShardAdapter(ServiceProcessConfig node, NodeHost host, MemberRegistration registration, boolean httpCallsEnabled) {
+    ShardAdapter(
+            ServiceProcessConfig node,
+            NodeHost host,
+            Limits limits,
+            MemberRegistration registration,
+            boolean httpCallsEnabled) {
+        this.limits = limits;
         this.registration = registration;
         this.service = node.service();
         this.httpCallsEnabled = httpCallsEnabled;
@@ -96,7 +104,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         }
         if (context != null) {
             var target = new CallTarget(service, request.key(), request.handler(), queryHandler, request.body());
-            tickets.join(context, target, output -> {
+            tickets.join(context, target, limits, output -> {
                 runningCallCount--;
                 respond.accept(toCallResponse(output, Ids.NONE, 0, false));
             });

@@ -61,7 +61,10 @@ public final class ShardServer implements AutoCloseable {
     private final MemberRegistration registration;
     private final ShardAdapter adapter;
     private final StoreDirectory stores;
-    private final Set<CompletableFuture<CallResponse>> pendingResponses = ConcurrentHashMap.newKeySet();
+
+    /** Each fails a call of an {@link EmbeddedShard} that has no response yet. */
+    private final Set<Runnable> callCancellations = ConcurrentHashMap.newKeySet();
+
     private @Nullable HttpServer httpServer;
 
     private final List<Thread> pollers = new ArrayList<>();
@@ -73,7 +76,8 @@ public final class ShardServer implements AutoCloseable {
     private ShardServer(Path clusterFile, ServiceProcessConfig node, boolean httpCallsEnabled) {
         host = new NodeHost(clusterFile, node, BACKGROUND_THREADS);
         registration = new MemberRegistration(node, host::getWrittenClusterFile);
-        adapter = new ShardAdapter(node, host, registration, httpCallsEnabled);
+        adapter = new ShardAdapter(
+                node, host, createOptions(host.getClusterFile().settings()).limits(), registration, httpCallsEnabled);
         stores = new StoreDirectory(node.dataDirectory(), host.getClusterFile().clusterId(), node.getNodeId());
     }
 
@@ -110,8 +114,10 @@ public final class ShardServer implements AutoCloseable {
     /** Runs a call for an {@link EmbeddedShard}. */
     CompletableFuture<CallResponse> submit(CallRequest request, @Nullable String context, boolean queryHandler) {
         CompletableFuture<CallResponse> response = new CompletableFuture<>();
-        pendingResponses.add(response);
-        var _ = response.whenComplete((_, _) -> pendingResponses.remove(response));
+        Runnable cancellation = () ->
+                response.completeExceptionally(new UntaintException(ErrorCode.OUTCOME_UNKNOWN, "the shard was closed"));
+        callCancellations.add(cancellation);
+        var _ = response.whenComplete((_, _) -> callCancellations.remove(cancellation));
         var _ = CompletableFuture.completedFuture(request)
                 .thenAcceptAsync(_ -> adapter.call(request, context, queryHandler, response::complete), host.getLoop())
                 .exceptionally(error -> {
@@ -119,13 +125,9 @@ public final class ShardServer implements AutoCloseable {
                     return null;
                 });
         if (stopped) {
-            failResponse(response);
+            cancellation.run();
         }
         return response;
-    }
-
-    private static void failResponse(CompletableFuture<CallResponse> response) {
-        response.completeExceptionally(new UntaintException(ErrorCode.OUTCOME_UNKNOWN, "the shard was closed"));
     }
 
     /** Returns whether the process serves a shard, or stands by for its own. */
@@ -152,7 +154,7 @@ public final class ShardServer implements AutoCloseable {
             httpServer.close();
         }
         stopped = true;
-        pendingResponses.forEach(ShardServer::failResponse);
+        callCancellations.forEach(Runnable::run);
         host.close();
         stores.close();
     }

@@ -312,6 +312,15 @@ class ResumedRequestsTest {
         cluster.getNodes().startNode(name);
     }
 
+    @Test
+    void inputBeyondTheLimitIsRefusedBeforeItIsSentToTheNodeOfItsContext() {
+        Caller caller = new Caller("", null, "0." + new UUID(1, 1));
+        CommandRef<String, Void> upload = CommandRef.of("ledger", "upload", String.class);
+
+        assertThatThrownBy(() -> ledger.call(caller, upload, "large", "x".repeat(9 << 20)))
+                .hasMessageContaining("max_request_body_bytes");
+    }
+
     private static CallResponse pay(String body) throws InterruptedException {
         return cluster.getServiceClient().callIdempotently("bob", "orders", "paid", "pay", body, "key-1", TIMEOUT);
     }

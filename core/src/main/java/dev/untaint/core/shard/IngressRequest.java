@@ -63,7 +63,8 @@ public record IngressRequest(
     }
 
     public boolean isKeyedCommand(ServiceCode code) {
-        return idempotencyKey != null && code.findHandler(handler) instanceof HandlerInfo info && !info.query();
+        HandlerInfo info = idempotencyKey == null ? null : code.findHandler(handler);
+        return info != null && !info.query();
     }
 
     /**

@@ -48,8 +48,8 @@ final class Observations {
             case Op.FieldOp read when appliedFields.contains(read.field()) -> addGet(read.field());
             case Op.Add add -> addBoundsOfAdd(add.field(), BigInteger.valueOf(add.delta()));
             case Op.AtLeast check
-            when addedSums.get(check.field()) instanceof BigInteger sum ->
-                addBound(check.field(), BigInteger.valueOf(check.threshold()).subtract(sum));
+            when addedSums.containsKey(check.field()) ->
+                addBound(check.field(), BigInteger.valueOf(check.threshold()).subtract(addedSums.get(check.field())));
             case Op.Get get when addedSums.containsKey(get.field()) -> addGet(get.field());
             case Op.Get _, Op.GetAll _, Op.AtLeast _ -> reads.add(op);
             case Op.Send _, Op.Emit _ -> {}

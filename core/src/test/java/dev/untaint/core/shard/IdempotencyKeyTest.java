@@ -10,8 +10,10 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.shard.call.PendingReplies;
+import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.StepResult;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that clients repeat with an idempotency key. */
 class IdempotencyKeyTest extends ShardFixture {
@@ -264,6 +267,34 @@ class IdempotencyKeyTest extends ShardFixture {
         assertThat(getOutcome(first)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertThat(shard.getMetrics().interruptedChildren()).isOne();
         assertValue("count", 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repetitionGetsAnOutputThatDoesNotFitIntoTheRecordOfItsStep(boolean losesLastRecord) {
+        byte[] output = new byte[Limits.MAX_STEP_BYTES];
+        service.define("pay", step -> {
+            step.add("n", 1);
+            step.put("receipt", new Value.Bytes(new byte[1 << 20]));
+            return new StepResult.Return(output);
+        });
+        if (losesLastRecord) {
+            // The fence holds the step that returns the output.
+            shard.submit(new IngressRequest("k", "pay", "alice", TraceId.NONE, NO_INPUT, "key"), _ -> {});
+            group.fence();
+            crashAfterNextAppend();
+            group.abortAttempt();
+        } else {
+            assertThat(getOutcome(pay())).isEqualTo(Outcome.OK);
+        }
+
+        PendingResponse repeated = pay();
+        advance(100);
+        assertThat(getResponse(repeated).output().body().length).isEqualTo(output.length);
+        assertValue("k", 1);
+        assertThat(service.invocations)
+                .filteredOn(invocation -> invocation.handler().equals("pay"))
+                .hasSize(losesLastRecord ? 2 : 1);
     }
 
     private void restartAfter(long millis) {

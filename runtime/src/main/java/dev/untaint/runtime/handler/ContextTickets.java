@@ -14,6 +14,8 @@ import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -44,7 +46,12 @@ public final class ContextTickets {
     private static final long MIN_RETRY_MILLIS = 500;
     private static final long MAX_RETRY_MILLIS = 60_000;
 
-    private record PendingJoin(int nodeId, Consumer<CallOutput> callback) {}
+    /** Far below a connection's buffer. Small inputs have twice this, so that large ones cannot exclude them. */
+    private static final long MAX_PENDING_INPUT_BYTES = 16 << 20;
+
+    private static final int SMALL_INPUT_BYTES = 64 << 10;
+
+    private record PendingJoin(int nodeId, int inputBytes, Consumer<CallOutput> callback) {}
 
     private final FailureLog failures = new FailureLog();
     private final int nodeId;
@@ -53,6 +60,7 @@ public final class ContextTickets {
     private final IntFunction<@Nullable String> findService;
     private final Map<String, HttpExchange<?>> exchanges = new ConcurrentHashMap<>();
     private final Map<Long, PendingJoin> pendingJoins = new HashMap<>();
+    private long pendingInputBytes;
 
     public ContextTickets(
             int nodeId, Executor loop, Environment environment, IntFunction<@Nullable String> findService) {
@@ -125,8 +133,18 @@ public final class ContextTickets {
         }
     }
 
-    /** Runs {@code target}, a handler of this shard's service, within the request that sent {@code header}. */
-    public void join(String header, CallTarget target, Consumer<CallOutput> callback) {
+    /**
+     * Runs {@code target}, a handler of this shard's service, within the request that sent {@code header}. Only that
+     * request's node can verify the header, so what any client can send there is bounded first.
+     */
+    public void join(String header, CallTarget target, Limits limits, Consumer<CallOutput> callback) {
+        try {
+            limits.checkName("key", target.key());
+            limits.checkName("handler name", target.handler());
+            limits.checkInput("input", target.input());
+        } catch (StepException e) {
+            throw new InvalidRequestException(String.valueOf(e.getMessage()));
+        }
         Matcher parts = HEADER_VALUE.matcher(header);
         int callerId = parts.matches() ? Integer.parseInt(parts.group(1)) : -1;
         if (!NodeIds.isShard(callerId) && !NodeIds.isJoinedNode(callerId)) {
@@ -134,8 +152,16 @@ public final class ContextTickets {
         } else if (findService.apply(callerId) == null) {
             throw new UntaintException(ErrorCode.UNAVAILABLE, describeUnknownNode(callerId));
         }
+        int inputBytes = target.input().length;
+        if (pendingInputBytes >= (inputBytes <= SMALL_INPUT_BYTES ? 2 : 1) * MAX_PENDING_INPUT_BYTES) {
+            throw new UntaintException(
+                    ErrorCode.UNAVAILABLE,
+                    "calls with the header " + HEADER + " hold " + pendingInputBytes + " bytes of input");
+        }
         long joinId = environment.random().nextLong();
-        pendingJoins.put(joinId, new PendingJoin(callerId, callback));
+        pendingJoins.put(joinId, new PendingJoin(callerId, inputBytes, callback));
+        pendingInputBytes += inputBytes;
+        Outcome timeoutOutcome = Outcome.ofInterruption(!target.queryHandler());
         environment
                 .clock()
                 .schedule(
@@ -144,8 +170,7 @@ public final class ContextTickets {
                                 callerId,
                                 joinId,
                                 CallOutput.createFailure(
-                                        Outcome.ofInterruption(!target.queryHandler()),
-                                        "node " + callerId + " did not answer in time")));
+                                        timeoutOutcome, "node " + callerId + " did not answer in time")));
         environment
                 .network()
                 .send(
@@ -193,6 +218,7 @@ public final class ContextTickets {
         PendingJoin pending = pendingJoins.get(joinId);
         if (pending != null && pending.nodeId == senderNodeId) {
             pendingJoins.remove(joinId);
+            pendingInputBytes -= pending.inputBytes;
             pending.callback.accept(output);
         }
     }

@@ -109,15 +109,22 @@ public final class CallRunner {
             return;
         }
         step.executor.close();
+        if (result instanceof StepResult.Return last
+                && step.executor.getFailure() == null
+                && DeferredOutput.isNeeded(step, last)) {
+            onStepEnded(step, DeferredOutput.deferResult(call, last));
+            return;
+        }
         if (result instanceof StepResult.Return
                 || result instanceof StepResult.Fail
                 || result instanceof StepResult.Defer) {
             call.executionEnded = true;
         }
         StepException failure = step.executor.getFailure();
-        if (step.executor.getStoreError() instanceof RuntimeException error) {
+        RuntimeException storeError = step.executor.getStoreError();
+        if (storeError != null) {
             // The shard failed, not the handler. Nothing is recorded, so a child request is delivered again.
-            abortOnStoreError(call, error);
+            abortOnStoreError(call, storeError);
         } else if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
             abortStep(step, String.valueOf(failure.getMessage()));
         } else if (result instanceof StepResult.Defer(String reason)) {

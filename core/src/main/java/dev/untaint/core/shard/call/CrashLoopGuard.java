@@ -71,7 +71,9 @@ final class CrashLoopGuard {
     boolean admitsStep(Call call, Attempt attempt) {
         if (!call.isInChildRequest() || attempt.hasRecordedStep || attempt.stopped) {
             return true;
-        } else if (openSteps.get(call) instanceof OpenStep step) {
+        }
+        OpenStep step = openSteps.get(call);
+        if (step != null) {
             return session.stream.isDurable(step.position);
         } else if (Math.max(call.childDueMillis, Ids.getTimeMillis(call.request.id())) >= startClusterMillis
                 || !isWatching()) {

@@ -167,7 +167,11 @@ final class Reexecution {
         }
     }
 
-    private void finish(Step step, StepResult result) {
+    private void finish(Step step, StepResult handlerResult) {
+        // Any other record than that of a deferred output fails the check of the digest.
+        StepResult result = handlerResult instanceof StepResult.Return last
+                ? DeferredOutput.deferResult(call, last)
+                : handlerResult;
         if (!checkDigest(
                 step,
                 result,
