@@ -7,6 +7,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,5 +97,21 @@ class FailedStepTest extends ShardFixture {
         });
         submit("k", "redeem");
         assertThat(getSteps().getLast().ops()).contains(GET);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the reads of the step")
+    void stepThatBlocksItsProcessBeyondTheLeaseRecordsItsReads() {
+        service.define("query-price", step -> {
+            step.get("n");
+            process.skipMillis(13_000);
+            group.stalled = true;
+            return FakeService.DONE;
+        });
+        invoke(createRemoteRequest(false), 0, "k", "query-price");
+        group.loseStalledAppends();
+        group.closeStream();
+        advance(1_000);
+        assertThat(getSteps()).as("the reads of the step").isNotEmpty();
     }
 }

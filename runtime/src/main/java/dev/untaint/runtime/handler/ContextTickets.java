@@ -87,7 +87,9 @@ public final class ContextTickets {
         }
     }
 
-    /** Starts the exchange again after a handover has deferred it, and if a client repeats its command after an outage. */
+    /**
+     * Starts the exchange again after a handover has deferred it, and if a client repeats its command after an outage.
+     */
     private <T> T exchangeOnce(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
         while (true) {
             try {

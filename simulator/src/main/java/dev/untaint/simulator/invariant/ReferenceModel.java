@@ -125,7 +125,10 @@ public final class ReferenceModel {
         };
     }
 
-    /** A limit or an abort justifies a failure. It does not demand one, since a repair may leave a key beyond its limits. */
+    /**
+     * A limit or an abort justifies a failure. It does not demand one, since a repair may leave a key beyond its
+     * limits.
+     */
     private boolean explainsAccesses(ExecutedStep step, Map<String, Value> initialFields) {
         Map<String, Value> fields = new TreeMap<>(initialFields);
         long recordBytes = 0;

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Stops a child request whose step ends or blocks each process that runs it, or always times out. Its sender would
  * otherwise deliver it for ever. Owner thread only.
  *
- * <p>A new owner records the start and the end of each step that an earlier owner may have begun. A step that was open at
- * a crash then runs alone among those, so that the count of the step that causes the crashes grows, and no other.
+ * <p>A new owner records the start and the end of each step that an earlier owner may have begun. A step that was open
+ * at a crash then runs alone among those, so that the count of the step that causes the crashes grows, and no other.
  */
 final class CrashLoopGuard {
     private static final int MAX_CRASH_COUNT = 4;

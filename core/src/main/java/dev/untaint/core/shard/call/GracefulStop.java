@@ -8,7 +8,10 @@ import dev.untaint.core.shard.stream.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Decides which calls a stopping shard still serves, and when a stop or a move has waited long enough for its running work. */
+/**
+ * Decides which calls a stopping shard still serves, and when a stop or a move has waited long enough for its running
+ * work.
+ */
 public final class GracefulStop {
     /** The time for a resumable call's exchange over HTTP, which is never sent again. */
     public static final long MAX_MILLIS = 35_000;

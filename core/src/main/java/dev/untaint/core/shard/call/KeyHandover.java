@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The source shard's part in a split. While a directive names a range of keys, it holds new calls and effect attempts
- * on them, and reports once the {@link HandoverRule} waits for no running one. Afterwards it redirects the calls for keys that it has given
- * up. Only a directive ends a drain, and a new session serves nothing before its first directive.
+ * on them, and reports once the {@link HandoverRule} waits for no running one. Afterwards it redirects the calls for
+ * keys that it has given up. Only a directive ends a drain, and a new session serves nothing before its first
+ * directive.
  */
 public final class KeyHandover {
     private static final long POLL_MILLIS = 2;

@@ -14,7 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes what the store keeps for idempotency keys that have expired, and for steps that no attempt has followed, a page per tick. Owner thread only. */
+/**
+ * Deletes what the store keeps for idempotency keys that have expired, and for steps that no attempt has followed, a
+ * page per tick. Owner thread only.
+ */
 final class KeyedCommandExpiry {
     private static final long INTERVAL_MILLIS = 60_000;
     /** No lookup finds a command for this long before its deletion, even if the clock steps back a little. */

@@ -108,7 +108,9 @@ public abstract class SessionScope {
         return draining;
     }
 
-    /** Starts no effect attempt before the monotonic time {@code endMillis}, which replaces that of an earlier pause. */
+    /**
+     * Starts no effect attempt before the monotonic time {@code endMillis}, which replaces that of an earlier pause.
+     */
     public void pauseEffects(long endMillis) {
         effectPauseEndMillis = endMillis;
     }

@@ -32,7 +32,10 @@ public final class HistoryJson {
     private long formattedMillis = -1;
     private String formattedTime = "";
 
-    /** {@code detailed} adds steps without ops, implicit ops, compensations, earlier values, and the targets of sends and effects. */
+    /**
+     * {@code detailed} adds steps without ops, implicit ops, compensations, earlier values, and the targets of sends
+     * and effects.
+     */
     public HistoryJson(JsonGenerator json, Topology topology, boolean detailed) {
         this.detailed = detailed;
         this.json = json;
