@@ -6,6 +6,7 @@ import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.UntaintException;
 import dev.untaint.api.Utf8;
+import dev.untaint.core.record.CallOwner;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
@@ -62,7 +63,11 @@ public final class EmbeddedShard implements AutoCloseable {
                 CallRequest.checkPrincipal(caller.principal()),
                 CallRequest.parseTraceId(caller.traceparent()),
                 StoredJson.encodeVerified(input, handler.inputType()),
-                caller.idempotencyKey());
+                caller.idempotencyKey(),
+                // A deployment can add a member to the input between two repetitions.
+                caller.idempotencyKey() == null
+                        ? 0
+                        : CallOwner.Client.digestInput(StoredJson.encodeWithoutDefaults(input, handler.inputType())));
         CallResponse response;
         try {
             response = server.submit(request, caller.context(), handler instanceof QueryRef)

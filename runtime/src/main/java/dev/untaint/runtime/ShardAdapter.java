@@ -119,7 +119,9 @@ final class ShardAdapter implements IngressBackend, TransportListener {
                         request.principal(),
                         request.traceId(),
                         request.body(),
-                        request.idempotencyKey()),
+                        request.idempotencyKey(),
+                        request.inputDigest(),
+                        false),
                 response -> {
                     runningCallCount--;
                     respond.accept(toCallResponse(

@@ -21,6 +21,8 @@ import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.step.Digests;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.runtime.Caller;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -73,6 +76,10 @@ class ResumedRequestsTest {
     private static EmbeddedShard ledger;
     private static EmbeddedShard vault;
 
+    public record Payment(long cents) {}
+
+    public record LaterPayment(long cents, long tip, Long coupon) {}
+
     public record Receipt(long balance) {}
 
     public record Ranking(Set<Integer> digits) {}
@@ -97,6 +104,10 @@ class ResumedRequestsTest {
                             .build(),
                     Service.named("gate").query(PING, _ -> 0L).build(),
                     Service.named("ledger")
+                            .command(
+                                    CommandRef.of("ledger", "draw", Payment.class, Long.class),
+                                    (context, _) -> context.random().nextLong(),
+                                    PUBLIC)
                             .command(
                                     CREDIT,
                                     (context, cents) -> {
@@ -319,6 +330,31 @@ class ResumedRequestsTest {
 
         assertThatThrownBy(() -> ledger.call(caller, upload, "large", "x".repeat(9 << 20)))
                 .hasMessageContaining("max_request_body_bytes");
+    }
+
+    @Test
+    void embeddedShardRepeatsACommandWhoseInputHasGainedMembers() {
+        Caller caller = new Caller("cy", null, null, "key-2");
+        var draw = CommandRef.of("ledger", "draw", Payment.class, Long.class);
+        var laterDraw = CommandRef.of("ledger", "draw", LaterPayment.class, Long.class);
+
+        EmbeddedShard.Result<Long> first = ledger.call(caller, draw, "k", new Payment(5));
+
+        assertThat(ledger.call(caller, laterDraw, "k", new LaterPayment(5, 0, null)))
+                .isEqualTo(first);
+        assertThatThrownBy(() -> ledger.call(caller, laterDraw, "k", new LaterPayment(5, 0, 0L)))
+                .hasMessageContaining("another body");
+    }
+
+    @Test
+    void randomnessDoesNotFollowFromTheRequestId() {
+        var draw = CommandRef.of("ledger", "draw", Payment.class, Long.class);
+
+        EmbeddedShard.Result<Long> result = ledger.call(new Caller("cy", null, null), draw, "k", new Payment(5));
+
+        long requestId =
+                Ids.parseRequestId(Objects.requireNonNull(result.headers().get("Untaint-Request-Id")));
+        assertThat(result.output()).isNotEqualTo(new SplittableRandom(Digests.deriveSeed(requestId, "")).nextLong());
     }
 
     private static CallResponse pay(String body) throws InterruptedException {

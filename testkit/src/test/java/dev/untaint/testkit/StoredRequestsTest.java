@@ -30,7 +30,7 @@ class StoredRequestsTest {
         Path file = Path.of("src/test/resources/stored-data", archive + ".zip").toAbsolutePath();
         StoredRequests.runJarTool(
                 "--extract", "--file", file.toString(), "--dir", directory.toString(), extractedPrefix);
-        try (var _ = new WallClockOverride(OPENING_TIME);
+        try (var _ = WallClockOverride.setTime(OPENING_TIME);
                 StoredRequests cluster = new StoredRequests(directory)) {
             assertThat(cluster.admin.getPlacement().processes())
                     .extracting(Placement.ServiceProcess::name)

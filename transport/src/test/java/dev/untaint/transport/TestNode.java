@@ -27,7 +27,8 @@ final class TestNode implements TransportListener {
     }
 
     void sendCall(int nodeId, long id, int paddingBytes) {
-        var call = new CallMessage.Forward(id, "key", "handler", "", TraceId.NONE, new byte[paddingBytes], null, false);
+        var call =
+                new CallMessage.Forward(id, "key", "handler", "", TraceId.NONE, new byte[paddingBytes], null, 0, false);
         loop.execute(() -> transport.send(nodeId, call));
     }
 

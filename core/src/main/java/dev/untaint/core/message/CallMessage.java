@@ -24,6 +24,7 @@ public sealed interface CallMessage extends ShardMessage {
             TraceId traceId,
             byte[] input,
             @Nullable String idempotencyKey,
+            long inputDigest,
             boolean resent)
             implements Request {}
 

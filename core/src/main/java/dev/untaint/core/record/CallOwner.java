@@ -25,12 +25,16 @@ public sealed interface CallOwner {
     /** A client. The first two components are a digest of the idempotency key, the principal and the target. */
     @Tag(2)
     record Client(long digestHigh, long digestLow, long inputDigest) implements CallOwner {
-        public static Client create(String idempotencyKey, String principal, String key, String handler, byte[] input) {
+        public static Client create(
+                String idempotencyKey, String principal, String key, String handler, long inputDigest) {
             ByteWriter identity = new ByteWriter();
             List.of(idempotencyKey, principal, key, handler).forEach(identity::writeString);
             ByteBuffer digest = computeDigest(identity.toByteArray());
-            return new Client(
-                    digest.getLong(), digest.getLong(), computeDigest(input).getLong());
+            return new Client(digest.getLong(), digest.getLong(), inputDigest);
+        }
+
+        public static long digestInput(byte[] input) {
+            return computeDigest(input).getLong();
         }
 
         private static ByteBuffer computeDigest(byte[] bytes) {

@@ -18,7 +18,7 @@ import java.util.List;
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
  * resume point: 8 * record index + 4 if it may have outputs + the owner's tag, owner, call count,
- *               then suspension digest (4 bytes) and observed fields, or padding in the last step
+ *               then suspension digest (4 bytes) and observed fields, or padding in the last step, [random seed (8 bytes)]
  * </pre>
  */
 final class StepDetailsCodec {
@@ -34,6 +34,7 @@ final class StepDetailsCodec {
     private static final int HAS_OLD_PAIRED_EMITS = 1 << 9;
     private static final int HAS_PAIRED_EMITS = 1 << 10;
     private static final int MAY_HAVE_ORPHANS = 1 << 11;
+    private static final int HAS_RANDOM_SEED = 1 << 12;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -102,7 +103,7 @@ final class StepDetailsCodec {
 
     static StepDetails read(ByteReader reader, long requestId) {
         long flags = reader.readUnsigned();
-        if (flags < 0 || flags >= MAY_HAVE_ORPHANS << 1) {
+        if (flags < 0 || flags >= HAS_RANDOM_SEED << 1) {
             throw new MalformedDataException("a step has the unknown flags " + flags);
         }
         int stepIndex = (flags & HAS_INDEX) == 0 ? 0 : (int) reader.readUnsigned();
@@ -124,7 +125,9 @@ final class StepDetailsCodec {
                 (flags & HAS_OUTPUT) == 0 ? null : reader.readBytes(),
                 readPairedEmits(reader, flags),
                 (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId),
-                (flags & HAS_RESUME_POINT) == 0 ? null : readResumePoint(reader, outcome != null),
+                (flags & HAS_RESUME_POINT) == 0
+                        ? null
+                        : readResumePoint(reader, outcome != null, (flags & HAS_RANDOM_SEED) != 0),
                 (flags & MAY_HAVE_ORPHANS) != 0);
     }
 
@@ -159,7 +162,8 @@ final class StepDetailsCodec {
                 | (details.mayHaveOrphans() ? MAY_HAVE_ORPHANS : 0)
                 | getPairedEmitsFlag(details)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
-                | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT);
+                | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT)
+                | (details.resumePoint() == null || details.resumePoint().randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);
     }
 
     private static void writeSuspension(ByteWriter writer, Suspension suspension) {
@@ -220,9 +224,12 @@ final class StepDetailsCodec {
             byte[] padding = new byte[getPaddingBytes(point.recordIndex())];
             writer.writeRaw(padding, 0, padding.length);
         }
+        if (point.randomSeed() != 0) {
+            writer.writeFixedLong(point.randomSeed());
+        }
     }
 
-    private static ResumePoint readResumePoint(ByteReader reader, boolean last) {
+    private static ResumePoint readResumePoint(ByteReader reader, boolean last, boolean hasSeed) {
         long header = reader.readUnsigned();
         if (header >>> 3 >= ResumePoint.MAX_RECORD_COUNT) {
             throw new MalformedDataException(
@@ -245,7 +252,8 @@ final class StepDetailsCodec {
                 callCount,
                 (header & MAY_HAVE_OUTPUTS) != 0,
                 last ? 0 : readDigest(reader),
-                last ? List.of() : FIELDS_CODEC.read(reader));
+                last ? List.of() : FIELDS_CODEC.read(reader),
+                hasSeed ? reader.readFixedLong() : 0);
     }
 
     /** The last step deletes its call's earlier records from a store, so a short record must not name many. */

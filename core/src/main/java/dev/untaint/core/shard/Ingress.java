@@ -108,6 +108,7 @@ final class Ingress {
                         forward.traceId(),
                         forward.input(),
                         forward.idempotencyKey(),
+                        forward.inputDigest(),
                         forward.resent()),
                 response -> session.send(
                         senderNodeId,
@@ -193,7 +194,7 @@ final class Ingress {
                     request.input(),
                     handler.query());
             if (request.idempotencyKey() != null && !handler.query()) {
-                call.setIdempotencyKey(request.idempotencyKey(), request.resent());
+                call.setIdempotencyKey(request.idempotencyKey(), request.inputDigest(), request.resent());
             }
             session.calls.runner.startRoot(call);
         }

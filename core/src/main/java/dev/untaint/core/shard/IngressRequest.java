@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A client's request for a key of this shard's service.
  *
  * @param principal empty if there is none
+ * @param inputDigest identifies the input in a repetition of the idempotency key; 0 if its bytes do
  * @param resent the cluster, not the client, repeats a request that may have started, so it never starts a new run
  */
 public record IngressRequest(
@@ -22,6 +23,7 @@ public record IngressRequest(
         TraceId traceId,
         byte[] input,
         @Nullable String idempotencyKey,
+        long inputDigest,
         boolean resent) {
     public IngressRequest(
             String key,
@@ -30,7 +32,7 @@ public record IngressRequest(
             TraceId traceId,
             byte[] input,
             @Nullable String idempotencyKey) {
-        this(key, handler, principal, traceId, input, idempotencyKey, false);
+        this(key, handler, principal, traceId, input, idempotencyKey, 0, false);
     }
 
     public IngressRequest(String key, String handler, String principal, TraceId traceId, byte[] input) {
@@ -55,11 +57,12 @@ public record IngressRequest(
     }
 
     public IngressRequest markResent() {
-        return new IngressRequest(key, handler, principal, traceId, input, idempotencyKey, true);
+        return new IngressRequest(key, handler, principal, traceId, input, idempotencyKey, inputDigest, true);
     }
 
     CallMessage.Forward createForward(long callId) {
-        return new CallMessage.Forward(callId, key, handler, principal, traceId, input, idempotencyKey, resent);
+        return new CallMessage.Forward(
+                callId, key, handler, principal, traceId, input, idempotencyKey, inputDigest, resent);
     }
 
     public boolean isKeyedCommand(ServiceCode code) {

@@ -10,7 +10,7 @@ import java.util.List;
 public final class Digests {
     private Digests() {}
 
-    /** Returns the seed of a call's randomness. */
+    /** Returns the seed of a call whose record has none. */
     public static long deriveSeed(long requestId, String callPath) {
         return ByteSlice.computeHash(HashCommon.murmurHash3(requestId), callPath);
     }

@@ -88,11 +88,15 @@ public final class RecordedStep implements KeyView {
     public int findMismatch(List<Op> actualOps) {
         int commonCount = Math.min(ops.size(), actualOps.size());
         for (int index = 0; index < commonCount; index++) {
-            if (!Arrays.equals(OP_CODEC.encode(ops.get(index)), OP_CODEC.encode(actualOps.get(index)))) {
+            if (!Arrays.equals(encodeOp(ops.get(index)), encodeOp(actualOps.get(index)))) {
                 return index;
             }
         }
         return ops.size() == actualOps.size() ? -1 : commonCount;
+    }
+
+    private static byte[] encodeOp(Op op) {
+        return OP_CODEC.encode(DefaultMembers.removeFrom(op));
     }
 
     @Override

@@ -21,6 +21,11 @@ public interface ServiceCode extends Operations {
         return ServiceTraits.EMPTY;
     }
 
+    /** Returns the seed of a new call. A resumable call records it. The default is reproducible, for simulations. */
+    default long createRandomSeed(long requestId, String callPath) {
+        return Digests.deriveSeed(requestId, callPath);
+    }
+
     /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
     Execution createExecution(Invocation invocation);
 

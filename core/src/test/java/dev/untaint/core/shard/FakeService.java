@@ -63,6 +63,12 @@ public final class FakeService implements ServiceCode {
                 List.of(new CallTarget(service, key, handler, handler.startsWith("query"), new byte[0])));
     }
 
+    /** Like the runtime's, no two are equal. */
+    @Override
+    public long createRandomSeed(long requestId, String callPath) {
+        return invocations.size() + 1L;
+    }
+
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
         return handlers.containsKey(name)

@@ -204,7 +204,7 @@ class IdempotencyKeyTest extends ShardFixture {
         pay();
         crashAfterNextAppend();
         undoLastCommand();
-        receiveFromRemote(new CallMessage.Forward(1, "k", "pay", "alice", TraceId.NONE, NO_INPUT, "key", true));
+        receiveFromRemote(new CallMessage.Forward(1, "k", "pay", "alice", TraceId.NONE, NO_INPUT, "key", 0, true));
         advance(200);
         assertThat(takeMessage(CallMessage.ForwardReply.class).outcome()).isEqualTo(Outcome.REQUEST_UNDONE);
         assertThat(getSteps()).hasSize(1);

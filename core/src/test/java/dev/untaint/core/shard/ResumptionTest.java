@@ -16,6 +16,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.StepResult;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -115,6 +116,42 @@ class ResumptionTest extends ShardFixture {
         assertThat(takeMessages(CallMessage.ResumableInvoke.class)).isEmpty();
         assertThat(service.executions).isEmpty();
         assertThat(countJournalEntries()).isZero();
+    }
+
+    @Test
+    void handlerResumesAfterADeploymentHasAddedMembersWithDefaultValues() {
+        service.define("child", createPosting("{'cents':5}"), createAdd(10, DONE));
+        receiveFromRemote(delivery);
+        takeAttempt();
+        service.define("child", createPosting("{'urgent':false,'cents':5,'memo':null,'fee':0}"), createAdd(10, DONE));
+
+        crashAndDeliver();
+        reply(takeAttempt(), Outcome.OK, 0, true);
+        advance(500);
+
+        assertValue("k", 11);
+    }
+
+    @Test
+    void handlerStopsIfAnAddedMemberHasAValue() {
+        service.define("child", createPosting("{'cents':5}"), createAdd(10, DONE));
+        receiveFromRemote(delivery);
+        service.define("child", createPosting("{'cents':5,'fee':0.5}"), createAdd(10, DONE));
+
+        crashAndDeliver();
+
+        assertStopped("has diverged");
+    }
+
+    private static FakeService.StepBody createPosting(String text) {
+        byte[] json = text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        return step -> {
+            step.add("n", 1);
+            step.put("posting", new Value.Bytes(json));
+            step.emit("email", json, 60_000);
+            step.send("remote", "r", "increment", json, 60_000);
+            return new StepResult.Call(List.of(new CallTarget("remote", "r", "increment", false, json)));
+        };
     }
 
     @Test

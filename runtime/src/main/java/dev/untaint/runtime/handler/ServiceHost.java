@@ -17,6 +17,7 @@ import dev.untaint.metrics.MetricsPage;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.transport.NodeEventLoop;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class ServiceHost implements ServiceCode {
     private final ContextTickets tickets;
     private final EffectRunner effects;
     private final ServiceTraits traits;
+    private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker = new HandlerInvoker();
     private final CallMemory callMemory = new CallMemory(Runtime.getRuntime().maxMemory() / 3);
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
@@ -94,6 +96,12 @@ public final class ServiceHost implements ServiceCode {
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
         return handlerInfos.get(name);
+    }
+
+    /** Every response shows its request id, so the seed must not follow from that. */
+    @Override
+    public long createRandomSeed(long requestId, String callPath) {
+        return seeds.nextLong();
     }
 
     @Override

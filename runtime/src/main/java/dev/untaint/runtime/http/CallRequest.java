@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. */
+/** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. {@code inputDigest} is 0 if {@code body} has the client's own bytes. */
 public record CallRequest(
         String service,
         String key,
@@ -23,7 +23,8 @@ public record CallRequest(
         String principal,
         TraceId traceId,
         byte[] body,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        long inputDigest) {
     static final String PATH_PREFIX = "/v1/";
     static final String PATH_TEMPLATE = PATH_PREFIX + "{service}/{key}/{handler}";
     static final int MAX_PRINCIPAL_BYTES = 1_024;
@@ -48,7 +49,8 @@ public record CallRequest(
                 parsePrincipal(head.headers()),
                 parseTraceId(findTraceparent(head.headers())),
                 body,
-                findSingleValue(head.headers(), IDEMPOTENCY_KEY, "Idempotency-Key"));
+                findSingleValue(head.headers(), IDEMPOTENCY_KEY, "Idempotency-Key"),
+                0);
     }
 
     private static @Nullable String findSingleValue(HttpHeaders headers, AsciiString name, String displayName) {

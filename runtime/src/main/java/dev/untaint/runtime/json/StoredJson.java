@@ -1,9 +1,11 @@
 package dev.untaint.runtime.json;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.untaint.api.HandlerFailedException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.BeanDescription;
@@ -36,12 +38,32 @@ public final class StoredJson {
 
     private static final ObjectWriter WRITER = MAPPER.writer();
 
+    private static final ObjectWriter SPARSE_WRITER = createSparseWriter();
+
     private StoredJson() {}
 
     public static byte[] encode(@Nullable Object value, Class<?> type) {
-        return JsonCodec.encode(
-                value instanceof Set<?> set && SortingSerializer.hasInsertionOrder(type) ? set.toArray() : value,
-                WRITER);
+        return JsonCodec.encode(fixInsertionOrder(value, type), WRITER);
+    }
+
+    /** Like {@link #encode}, but without the members that are null, or a primitive's 0 or false. */
+    public static byte[] encodeWithoutDefaults(@Nullable Object value, Class<?> type) {
+        return SPARSE_WRITER.writeValueAsBytes(fixInsertionOrder(value, type));
+    }
+
+    private static @Nullable Object fixInsertionOrder(@Nullable Object value, Class<?> type) {
+        return value instanceof Set<?> set && SortingSerializer.hasInsertionOrder(type) ? set.toArray() : value;
+    }
+
+    private static ObjectWriter createSparseWriter() {
+        JsonMapper.Builder builder = MAPPER.rebuild()
+                .changeDefaultPropertyInclusion(
+                        inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL));
+        JsonInclude.Value nonDefault = JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_DEFAULT);
+        Stream.of(boolean.class, byte.class, short.class, char.class, int.class, long.class, float.class, double.class)
+                .forEach(type ->
+                        builder.withConfigOverride(type, override -> override.setIncludeAsProperty(nonDefault)));
+        return builder.build().writer();
     }
 
     /** Like {@link #encode}, but throws {@link HandlerFailedException} unless the JSON reads back as {@code value}. */

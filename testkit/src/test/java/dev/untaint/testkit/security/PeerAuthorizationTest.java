@@ -198,7 +198,7 @@ class PeerAuthorizationTest {
     @Test
     void dropsWhatOnlyALogNodeOrASiblingShardMaySend() throws Exception {
         byte[] script = formatSet("forged").getBytes(UTF_8);
-        var forward = new CallMessage.Forward(1, "guarded", "command", "admin", TraceId.NONE, script, null, false);
+        var forward = new CallMessage.Forward(1, "guarded", "command", "admin", TraceId.NONE, script, null, 0, false);
         var invoke = new CallMessage.Invoke(
                 2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1, 0);
         int peerId = file.getNode("s1-0").getNodeId();

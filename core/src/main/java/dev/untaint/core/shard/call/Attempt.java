@@ -32,6 +32,9 @@ final class Attempt {
     /** The call ends without its handler. */
     boolean stopped;
 
+    /** The seed of the call's randomness, or 0 before its first step. */
+    long randomSeed;
+
     long lastStepMillis;
 
     /** The cluster has repeated this attempt of a client's command. The client has not. */

@@ -166,8 +166,9 @@ public final class Call {
     }
 
     /** Makes the root call of a client's command resumable. */
-    public void setIdempotencyKey(String idempotencyKey, boolean resent) {
-        attempt = new Attempt(CallOwner.Client.create(idempotencyKey, request.principal(), key, handler, input));
+    public void setIdempotencyKey(String idempotencyKey, long inputDigest, boolean resent) {
+        long digest = inputDigest != 0 ? inputDigest : CallOwner.Client.digestInput(input);
+        attempt = new Attempt(CallOwner.Client.create(idempotencyKey, request.principal(), key, handler, digest));
         attempt.resent = resent;
     }
 

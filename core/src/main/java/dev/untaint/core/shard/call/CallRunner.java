@@ -10,7 +10,6 @@ import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
-import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
@@ -95,7 +94,13 @@ public final class CallRunner {
     /** Creates the execution before the call's first step. */
     Execution getExecution(Call call) {
         if (call.execution == null) {
-            long seed = Digests.deriveSeed(call.request.id(), call.path);
+            Attempt attempt = call.attempt;
+            long seed = attempt != null && attempt.randomSeed != 0
+                    ? attempt.randomSeed
+                    : context.code.createRandomSeed(call.request.id(), call.path);
+            if (attempt != null) {
+                attempt.randomSeed = seed;
+            }
             call.execution = context.code.createExecution(new Invocation(
                     call.request, call.path, call.key, call.handler, call.input, seed, call.attempt != null));
         }

@@ -7,6 +7,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.DefaultMembers;
 import dev.untaint.core.step.Digests;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -74,7 +75,7 @@ public final class IncomingAttempts {
         Attempt attempt = new Attempt(new CallOwner.Caller(
                 senderId,
                 message.callerSplitHash(),
-                Digests.digestTarget(invoke.key(), invoke.handler(), invoke.input())));
+                Digests.digestTarget(invoke.key(), invoke.handler(), DefaultMembers.removeFrom(invoke.input()))));
         attempt.timestamp = message.attemptTimestamp();
         call.attempt = attempt;
         call.keyedRun = message.keyedRun();

@@ -9,6 +9,7 @@ import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.DefaultMembers;
 import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.RecordedStep;
 import dev.untaint.core.step.StepExecutor;
@@ -113,6 +114,9 @@ final class Reexecution {
             call.transcript.stepIndex = last.details().stepIndex();
             StreamRecord.Step first = readRecord(0);
             if (first != null) {
+                long seed =
+                        Objects.requireNonNull(first.details().resumePoint()).randomSeed();
+                attempt.randomSeed = seed != 0 ? seed : Digests.deriveSeed(call.request.id(), call.path);
                 runStep(new Step(first, 0, List.of()));
             }
         }
@@ -179,7 +183,7 @@ final class Reexecution {
             return;
         }
         call.enterState(Call.State.WAITING);
-        call.transcript.beginSuspension(result);
+        call.transcript.beginSuspension(DefaultMembers.removeFrom(result));
         long elapsedMillis = context.getClusterMillis() - Timestamps.getTimeMillis(step.record.timestamp());
         parts.runner.suspend(
                 call,
@@ -192,7 +196,10 @@ final class Reexecution {
     }
 
     private boolean checkDigest(Step step, StepResult result, int expectedDigest) {
-        boolean equal = !(result instanceof StepResult.Return) && Digests.digestResult(result) == expectedDigest;
+        // The records of earlier releases have the digest of the unchanged inputs.
+        boolean equal = !(result instanceof StepResult.Return)
+                && (Digests.digestResult(DefaultMembers.removeFrom(result)) == expectedDigest
+                        || Digests.digestResult(result) == expectedDigest);
         if (!equal) {
             stopOnDivergence(step, "it ends with other calls, or another wait");
         }

@@ -10,6 +10,7 @@ import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepResult;
@@ -60,7 +61,7 @@ public final class Resumption {
         if (!session.isServing(context.getMonotonicMillis()) || !context.ownsKey(key)) {
             return true;
         }
-        CallOwner.Client client = CallOwner.Client.create(idempotencyKey, principal, key, handler, new byte[0]);
+        CallOwner.Client client = CallOwner.Client.create(idempotencyKey, principal, key, handler, 0);
         try {
             return activeKeys.contains(new CallJournal.KeyDigest(client)) || parts.journal.findCommand(client) != null;
         } catch (RuntimeException error) {
@@ -125,7 +126,9 @@ public final class Resumption {
                 KeyedRun run = Objects.requireNonNull(stored.keyedRun());
                 attempt.abortedRunId = run.followsAbortedRun() ? run.firstRequestId() : Ids.NONE;
                 return true;
-            } else if (!attempt.owner.equals(stored.owner())) {
+            } else if (!attempt.owner.equals(stored.owner())
+                    && !(stored.owner() instanceof CallOwner.Client first
+                            && first.inputDigest() == CallOwner.Client.digestInput(call.input))) {
                 parts.runner.reject(
                         call,
                         Outcome.INVALID_REQUEST,
@@ -139,7 +142,8 @@ public final class Resumption {
             call.keyedRun = stored.keyedRun();
         } else if (attempt.owner instanceof CallOwner.Caller caller
                 && !(stored.owner() instanceof CallOwner.Caller first
-                        && first.targetDigest() == caller.targetDigest())) {
+                        && (first.targetDigest() == caller.targetDigest()
+                                || first.targetDigest() == Digests.digestTarget(call.key, call.handler, call.input)))) {
             context.count(Counter.CALLS_DIVERGED);
             parts.runner.reject(
                     call, Outcome.OUTCOME_UNKNOWN, "the caller of " + call.handler + " has diverged from its record");

@@ -16,6 +16,7 @@ import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.DefaultMembers;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.RecordedStep;
@@ -119,7 +120,9 @@ final class StepRecorder {
         boolean detailed = trackingEnabled || resumable;
         List<Op> ops = trackingEnabled || (resumable && output == null) ? stepOps : removeTracking(stepOps);
         boolean first = call.isRoot() && call.stepCount == 1;
-        int digest = detailed && output == null ? call.transcript.beginSuspension(result) : 0;
+        int digest = detailed && output == null
+                ? call.transcript.beginSuspension(resumable ? DefaultMembers.removeFrom(result) : result)
+                : 0;
         boolean awaited = !ops.isEmpty()
                 || (detailed && first)
                 || (resumable && isNeededToResume(step, result, output))
@@ -245,7 +248,8 @@ final class StepRecorder {
                         call.callCount,
                         call.mayHaveOutputs(),
                         digest,
-                        incomplete ? List.of() : fields);
+                        incomplete ? List.of() : fields,
+                        recordIndex == 0 && output == null ? attempt.randomSeed : 0);
         return new StepDetails(
                 call.transcript.stepIndex,
                 recordIndex == 0 && !call.isRoot() && trackingEnabled ? call.input : null,
