@@ -84,6 +84,7 @@ final class WorklistCommand implements Callable<Integer> {
         out.printf(
                 "Open effects: %,d of %,d%n",
                 summary.path("open").asLong(), summary.path("total").asLong());
+        summary.path("incomplete_reasons").forEach(reason -> out.println("Incomplete: " + reason.asString()));
         if (!summary.path("categories").isEmpty()) {
             Table.of(summary.path("categories"), "service", "type", "status", "open", "total")
                     .print(out);

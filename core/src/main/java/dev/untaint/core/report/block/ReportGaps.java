@@ -25,6 +25,10 @@ public final class ReportGaps {
         });
     }
 
+    public void addReason(String reason) {
+        reasons.add(reason);
+    }
+
     public boolean isEmpty() {
         return reasons.isEmpty();
     }

@@ -61,7 +61,7 @@ public final class Report implements AutoCloseable {
         worklist = new ReportSection<>(
                 sources.directory(),
                 sources.budget(),
-                (files, memory) -> WorklistSection.build(sources.groups(), subject.repairId, files.call(), memory));
+                (files, memory) -> WorklistSection.build(sources.groups(), subject, files.call(), memory));
     }
 
     Subject getSubject() {

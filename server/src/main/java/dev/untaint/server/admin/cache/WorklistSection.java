@@ -3,14 +3,19 @@ package dev.untaint.server.admin.cache;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
+import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.RowFile;
+import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
+import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,26 +23,59 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A worklist, with the rows of its effects. */
-public record WorklistSection(Worklist worklist, RowFile rows) {
-    /** Lists the withheld effects that need a sign-off, as rows of the list {@code effects}. */
+public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) {
+    /** Lists the withheld effects that need a sign-off, as rows of the list {@code effects}. It takes the repair's {@code epoch}. */
     public static final String RESUBMISSION_PART = "resubmission/worklist";
 
-    static WorklistSection build(GroupCalls groups, long repairId, RowFile rows, ReportMemory memory) throws Exception {
+    /** A delayed child can withhold an effect long after the repair, so such a row outlasts the repair's records. */
+    static WorklistSection build(GroupCalls groups, Report.Subject subject, RowFile rows, ReportMemory memory)
+            throws Exception {
         Worklist worklist = new Worklist(memory);
-        GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.EFFECTS)
-                .forEachRowBlock(block -> block.forEachLine(line -> {
-                    ObjectNode row = Json.parseRow(line);
-                    if (worklist.addEffect(getCategory(row), getEffectId(row))) {
-                        rows.addLine(line);
+        ReportGaps gaps = new ReportGaps();
+        if (!addRepairEffects(groups, subject.repairId(), worklist, rows)) {
+            gaps.addReason("the records of repair " + subject.repairId()
+                    + " have expired, so only the effects that were withheld within the retention are listed");
+        }
+        groups.merge(GroupReportEndpoints.getPath(subject.repairId(), RESUBMISSION_PART) + "?epoch=" + subject.epoch())
+                .forEachRow(row -> {
+                    if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row))) {
+                        rows.addLine(Json.MAPPER.writeValueAsBytes(row));
                     }
-                }));
-        groups.merge(GroupReportEndpoints.getPath(repairId, RESUBMISSION_PART)).forEachRow(row -> {
-            if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row))) {
-                rows.addLine(Json.MAPPER.writeValueAsBytes(row));
-            }
-        });
+                });
         rows.finish();
-        return new WorklistSection(worklist, rows);
+        if (!gaps.isEmpty() && rows.getRowCount() == 0) {
+            throw ReportException.createExpired(subject.repairId());
+        }
+        return new WorklistSection(worklist, rows, gaps);
+    }
+
+    /** Returns false if the repair's records have expired. */
+    private static boolean addRepairEffects(GroupCalls groups, long repairId, Worklist worklist, RowFile rows)
+            throws Exception {
+        try {
+            GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.EFFECTS)
+                    .forEachRowBlock(block -> block.forEachLine(line -> {
+                        ObjectNode row = Json.parseRow(line);
+                        if (worklist.addEffect(getCategory(row), getEffectId(row))) {
+                            rows.addLine(line);
+                        }
+                    }));
+            return true;
+        } catch (ApiException error) {
+            if (error.getStatus() != HttpStatus.GONE) {
+                throw error;
+            }
+        } catch (ReportException error) {
+            if (error.getReason() != ReportException.Reason.EXPIRED) {
+                throw error;
+            }
+        }
+        return false;
+    }
+
+    /** Returns {@code value} as JSON, which says so if the worklist is incomplete. */
+    public ObjectNode convertResponse(Object value) {
+        return gaps.isEmpty() ? Json.MAPPER.valueToTree(value) : RowJson.addGaps(value, gaps);
     }
 
     /** Returns a page whose rows have the members {@code sign_off}, which is the first, and {@code later_sign_offs}. */

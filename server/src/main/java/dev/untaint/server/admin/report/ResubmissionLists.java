@@ -1,6 +1,11 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionResult;
@@ -50,13 +55,7 @@ public final class ResubmissionLists {
     public void register(RoutesConfig routes) {
         registerPart(routes, REQUESTS, StreamRecord.Resubmitted.class, ResubmissionLists::convertResult);
         registerPart(routes, WITHHELD, StreamRecord.Withheld.class, ResubmissionLists::convertWithheld);
-        registerPart(
-                routes,
-                WorklistSection.RESUBMISSION_PART,
-                StreamRecord.Withheld.class,
-                (shard, record) -> record.kind().needsSignOff()
-                        ? convertWithheld(shard, record).put("status", Json.formatConstant(record.kind()))
-                        : null);
+        registerWorklistPart(routes);
         registerList(routes, REQUESTS, "handler", "status", "reason", RequestRows.UNDOING_REPAIR_COLUMN);
         registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
     }
@@ -87,6 +86,30 @@ public final class ResubmissionLists {
                             Json.writeLine(json, row);
                         }
                     });
+                }));
+    }
+
+    /** Needs no closure, which may have expired. */
+    private void registerWorklistPart(RoutesConfig routes) {
+        routes.get(
+                AccessControl.INTERNAL_PATH + "repairs/{id}/" + WorklistSection.RESUBMISSION_PART,
+                services.routing().asGroupList(context -> {
+                    int epoch =
+                            context.queryParamAsClass("epoch", Integer.class).get();
+                    History history = services.local().readGroup(LogGroup::getHistory);
+                    Topology topology = services.local().readGroup(LogGroup::getTopology);
+                    return json ->
+                            history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
+                                if (stored.record() instanceof StreamRecord.Withheld record
+                                        && record.epoch() == epoch
+                                        && record.kind().needsSignOff()) {
+                                    Json.writeLine(
+                                            json,
+                                            convertWithheld(topology.getShard(stored.shardId()), record)
+                                                    .put("status", Json.formatConstant(record.kind())));
+                                }
+                                return true;
+                            });
                 }));
     }
 

@@ -15,6 +15,7 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
@@ -98,8 +99,10 @@ public final class WorklistEndpoints {
     }
 
     private void getSummary(Context context) throws InterruptedException {
+        WorklistSection section = getWorklist(context);
         Json.respond(
-                context, createView(context, getWorklist(context).worklist()).createSummary());
+                context,
+                section.convertResponse(createView(context, section.worklist()).createSummary()));
     }
 
     private void listItems(Context context) throws Exception {
@@ -122,7 +125,15 @@ public final class WorklistEndpoints {
                         RepairList.EFFECTS.getColumns().stream(),
                         Stream.of("sign_off/actor", "sign_off/time", "sign_off/note", "later_sign_offs"))
                 .toList();
-        Lists.respond(context, columns, (cursor, limit) -> section.readPage(view, cursor, limit, filter));
+        if (Lists.isPaged(context)) {
+            Json.respond(
+                    context,
+                    section.convertResponse(
+                            section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter)));
+        } else {
+            RowJson.setGapHeaders(context, section.gaps());
+            Lists.respond(context, columns, (cursor, limit) -> section.readPage(view, cursor, limit, filter));
+        }
     }
 
     private void signOff(Context context) throws InterruptedException {

@@ -1,0 +1,103 @@
+package dev.untaint.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.untaint.api.Application;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.HandlerOption;
+import dev.untaint.api.Service;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Selector;
+import dev.untaint.launcher.ClusterSpec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A descendant of a resubmitted request withholds an effect after the records of its repair have expired. */
+class LateWithheldEffectTest {
+    private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("shop", "set_rate", Long.class);
+    private static final CommandRef<Long, Void> ORDER = CommandRef.of("shop", "order", Long.class);
+    private static final CommandRef<Long, Void> SETTLE = CommandRef.of("shop", "settle", Long.class);
+    private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
+    private static final Field<Long> RATE = Field.int64("rate");
+    private static final Duration POLL_DELAY = Duration.ofMillis(500);
+
+    private final AtomicBoolean isDue = new AtomicBoolean();
+
+    @TempDir
+    Path directory;
+
+    private final class Shop implements Application {
+        @Override
+        public String name() {
+            return "shop";
+        }
+
+        @Override
+        public List<Service> services(Map<String, String> settings) {
+            return List.of(Service.named("shop")
+                    .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), HandlerOption.PUBLIC)
+                    .voidCommand(
+                            ORDER,
+                            (context, cents) ->
+                                    context.send(SETTLE, "escrow", cents * context.getOrDefault(RATE, 1L), POLL_DELAY),
+                            HandlerOption.PUBLIC,
+                            HandlerOption.RESUBMITTABLE)
+                    .voidCommand(SETTLE, (context, cents) -> {
+                        if (isDue.get()) {
+                            context.emit(PAYOUT, cents);
+                        } else {
+                            context.send(SETTLE, "escrow", cents, POLL_DELAY);
+                        }
+                    })
+                    .effect(PAYOUT, (_, _) -> {})
+                    .build());
+        }
+    }
+
+    @Test
+    void worklistHasTheEffectAndSaysThatItIsIncomplete() throws Exception {
+        ClusterSpec.Builder spec =
+                ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
+        try (TestCluster cluster = TestCluster.start(directory, new Shop(), spec)) {
+            AdminClient admin = cluster.getAdminClient();
+            Instant start = Instant.now().minusMillis(500);
+            cluster.call("attacker", SET_RATE, "shop", 9L);
+            cluster.call("buyer", ORDER, "shop", 80L);
+            String id = cluster.repair(new Selector("attacker", start, null, null, null))
+                    .getId();
+            String path = AdminClient.getRepairPath(id);
+            admin.post(AdminClient.getResubmissionPath(id), Map.of());
+            assertThat(admin.awaitResubmission(id, _ -> false).path("completed").asInt())
+                    .isOne();
+            ProcessCluster.waitUntil("the expiry of the repair", () -> hasExpired(admin, path + "/effects"));
+            assertThat(hasExpired(admin, path + "/worklist")).isTrue();
+
+            isDue.set(true);
+            ProcessCluster.waitUntil("the withheld payout", () -> !hasExpired(admin, path + "/worklist/summary"));
+
+            JsonNode summary = admin.getWorklistSummary(id);
+            assertThat(summary.path("open").asInt()).isOne();
+            assertThat(summary.path("incomplete").asBoolean()).isTrue();
+            assertThat(admin.getList(path + "/worklist"))
+                    .map(row -> row.path("payload").asLong())
+                    .containsExactly(80L);
+            JsonNode signed = admin.post(path + "/worklist/sign-offs", Map.of("all", true, "note", "paid"));
+            assertThat(signed.path("open").asInt()).isZero();
+        }
+    }
+
+    private static boolean hasExpired(AdminClient admin, String path) {
+        Throwable error = catchThrowable(() -> admin.getList(path));
+        return error != null && String.valueOf(error.getMessage()).endsWith("have expired (HTTP 410)");
+    }
+}
