@@ -80,8 +80,8 @@ final class StepRecorder {
     }
 
     /**
-     * Records what a command's step has observed before its abort. The record is in no journal, so a resumable call runs
-     * the step again. The key must still be locked.
+     * Records what a command's step has observed before its abort. The record is in no journal, so a resumable call
+     * runs the step again. The key must still be locked.
      */
     void recordAbortedStep(ActiveStep step) {
         Call call = step.call;
