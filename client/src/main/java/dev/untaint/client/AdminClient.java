@@ -242,9 +242,19 @@ public final class AdminClient implements AutoCloseable {
 
     /** Starts to add a service with one shard for each of {@code nodes}. */
     public Layout addService(List<ServiceNodeConfig> nodes) throws InterruptedException {
+        return addService(nodes, Map.of());
+    }
+
+    /** The same, with the {@code applicationSettings} that the processes which join this service need. */
+    public Layout addService(List<ServiceNodeConfig> nodes, Map<String, String> applicationSettings)
+            throws InterruptedException {
         return toLayout(post(
                 "/v1/layout/services",
-                Map.of("nodes", nodes.stream().map(ConfigJson::toObject).toList())));
+                Map.of(
+                        "nodes",
+                        nodes.stream().map(ConfigJson::toObject).toList(),
+                        "application_settings",
+                        applicationSettings)));
     }
 
     /** A retired service takes no new calls or child requests. */

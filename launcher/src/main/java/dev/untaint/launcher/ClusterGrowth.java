@@ -74,8 +74,11 @@ public final class ClusterGrowth implements AutoCloseable {
                 selectedGroup >= 0 && selectedGroup < layout.logGroups(),
                 "log group %d has not been added",
                 selectedGroup);
+        var shard = new ShardInfo(getNextShardId(file, layout), service, index, selectedGroup);
+        boolean isNameUsed = admin.getPlacement().processes().stream()
+                .anyMatch(process -> process.name().equalsIgnoreCase(shard.getName()));
         ServiceNodeConfig node = NodeAllocator.continueFile(file, basePort)
-                .createServiceNode(new ShardInfo(getNextShardId(file, layout), service, index, selectedGroup), host);
+                .createServiceNode(shard.getName() + (isNameUsed ? "-home" : ""), shard, host);
         writeNodes(file, List.of(node));
         return node;
     }
@@ -136,7 +139,7 @@ public final class ClusterGrowth implements AutoCloseable {
             writeService(service, shardCount, List.of(getLocalHost()), applicationSettings);
         }
         startLocalNodes(listNodes(service));
-        admin.addService(listNodes(service));
+        admin.addService(listNodes(service), directory.readClusterFile().applicationSettings());
         Layout added = awaitChange(layout -> hasService(layout, service));
         Instant deadline = Instant.now().plus(SERVING_TIMEOUT);
         while (admin.getPlacement().shards().stream()

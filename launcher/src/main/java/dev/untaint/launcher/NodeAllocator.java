@@ -84,8 +84,12 @@ final class NodeAllocator {
     }
 
     ServiceNodeConfig createServiceNode(ShardInfo shard, String host) {
+        return createServiceNode(shard.getName(), shard, host);
+    }
+
+    ServiceNodeConfig createServiceNode(String name, ShardInfo shard, String host) {
         return new ServiceNodeConfig(
-                shard.getName(),
+                name,
                 shard.service(),
                 shard.index(),
                 shard.id(),
@@ -93,8 +97,8 @@ final class NodeAllocator {
                 host,
                 allocatePorts(host, 1),
                 allocateUrl(host),
-                dataRoot.resolve(shard.getName()),
-                getPidFile(shard.getName()));
+                dataRoot.resolve(name),
+                getPidFile(name));
     }
 
     private URI allocateUrl(String host) {

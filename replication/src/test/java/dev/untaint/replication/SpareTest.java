@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.untaint.faults.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,5 +98,21 @@ class SpareTest {
     private static void waitForRefusal(TestReplica replica) {
         TestGroup.waitUntil(
                 "the refusal", () -> replica.getLog().getProblem().contains("the spares that are replicas"));
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*the restarted replica joins.*")
+    void peerThatRestartsBeforeTheReplacementJoinsAgain() throws IOException {
+        group.getReplicas().getLast().stop();
+        group.commitCommands(1);
+        TestReplica peer = group.getReplicas().getFirst();
+
+        peer.stop();
+        group.start(peer);
+
+        TestGroup.waitUntil("the first query", () -> !peer.getLog().getProblem().equals("starting"));
+        assertThat(peer.getLog().getProblem())
+                .as("the restarted replica joins")
+                .doesNotContain("waiting for both other replicas");
     }
 }

@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,8 +143,9 @@ public final class LogNode implements AutoCloseable {
 
     private void startIdleRole(Role next, ClusterFile cluster, String unreadyReason) {
         stopRole();
+        Supplier<String> error = () -> next == Role.SPARE ? monitor.getDiskError() : unreadyReason;
         IdleServer server = new IdleServer(
-                cluster, config, unreadyReason, () -> monitor.createReport(next == Role.SPARE, appliedTable));
+                cluster, config, error, () -> monitor.createReport(error.get().isEmpty(), appliedTable));
         closeActions.push(server::close);
         server.start();
         role = next;

@@ -8,7 +8,12 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.host.ShardHost;
+import dev.untaint.core.placement.Member;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
@@ -85,6 +90,36 @@ class AssignmentTest {
         }
 
         assertThat(returnMillis).extracting(millis -> millis / 5_000).containsExactly(1L, 2L, 4L);
+    }
+
+    @Test
+    void drainedProcessIsNotReadyWithoutTheLog() {
+        submit(new MetadataCommand.SetMemberState(home.getInfo().getName(), Member.State.DRAINING));
+        ShardHost host = home.getNewestInstance().host();
+        scenario.waitUntil("the shard is given up", () -> host.findShard(home.getNodeId()) == null);
+        assertThat(host.findReadinessError()).isEmpty();
+
+        cluster.getLogNodes().stream().skip(1).forEach(node -> node.getProcess().crash());
+        scenario.runFor(20_000);
+
+        assertThat(host.findReadinessError()).isPresent();
+    }
+
+    @Test
+    void retiredServiceRefusesACommandThatPrecedesTheLayout() {
+        submit(new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(B.service(), true)));
+        cluster.getShardNodes(B.service()).forEach(node -> node.getProcess().crash());
+        scenario.runFor(3_000);
+
+        home.restart(SimulatedStore.Recovery.INTACT);
+        ClientRequest command = scenario.startCommand(USER, B, add(1));
+
+        assertThat(scenario.waitForOutcome(command)).isEqualTo(Outcome.INVALID_REQUEST);
+    }
+
+    private void submit(MetadataCommand command) {
+        scenario.getSimulation().getAdministrator().submitAfter(0, command);
+        scenario.runFor(1_000);
     }
 
     private static boolean isInMajority(int nodeId) {

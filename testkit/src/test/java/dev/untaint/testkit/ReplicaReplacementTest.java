@@ -4,10 +4,12 @@ import static dev.untaint.testkit.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ClusterFileWatcher;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
+import dev.untaint.launcher.ClusterGrowth;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
 import dev.untaint.oracle.Value;
@@ -128,6 +130,33 @@ class ReplicaReplacementTest {
                         .isEqualTo(ReplacementTable.EMPTY);
             }
             assertThat(cluster.readFields("s0", KEY)).containsEntry("note", Value.of("honest"));
+        }
+    }
+
+    @Test
+    void usableSpareReplacesANodeWhileAGroupIsOnlyInTheFile() throws Exception {
+        ClusterSpec.Builder spec = ProcessCluster.createRestartSpec()
+                .logSpareCount(2)
+                .settings(ClusterSpec.DEVELOPMENT_TLS_SETTINGS)
+                .settings(Map.of("replica_replacement_seconds", 1));
+        try (ProcessCluster cluster = new ProcessCluster(directory, spec);
+                ClusterGrowth growth = new ClusterGrowth(cluster.getNodes().getDirectory(), null, _ -> {})) {
+            LocalCluster nodes = cluster.getNodes();
+            nodes.startNode("log-spare-0");
+            waitForPage(nodes, "log-spare-0", "/health/ready", "\"ready\"");
+            // The spare cannot write its file while a directory has that name.
+            Path temporaryFile = cluster.getDataDirectory("log-spare-0").resolve("replacements.tmp");
+            waitUntil(
+                    "a directory at " + temporaryFile,
+                    () -> temporaryFile.toFile().mkdir());
+            waitForPage(nodes, "log-spare-0", "/health/ready", "cannot write to data_directory");
+            nodes.up(node -> !node.name().startsWith("log-spare"));
+            growth.writeGroup(List.of(nodes.getClusterFile().nodes().getFirst().host()));
+            Thread.sleep(ClusterFileWatcher.POLL_INTERVAL.multipliedBy(2));
+
+            nodes.kill("log-0-2");
+
+            awaitReplacement(nodes, "log-spare-1");
         }
     }
 

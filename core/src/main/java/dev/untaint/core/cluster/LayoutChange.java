@@ -1,5 +1,6 @@
 package dev.untaint.core.cluster;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import java.util.List;
 
@@ -18,9 +19,23 @@ public sealed interface LayoutChange {
     @Tag(2)
     record SplitShard(int sourceShardId, int shardId, int index, int group, int firstHash) implements LayoutChange {}
 
-    /** Adds a service whose {@code shards}, in the order of their indexes, start with empty streams. */
+    /** An entry of {@code application_settings}. */
+    record Setting(String name, String value) {}
+
+    /**
+     * Adds a service whose {@code shards}, in the order of their indexes, start with empty streams.
+     *
+     * @param settings those in which the file of its nodes differs from the coordinator's
+     */
     @Tag(3)
-    record AddService(String service, List<ShardInfo> shards) implements LayoutChange {
+    record AddService(
+            String service,
+            List<ShardInfo> shards,
+            @Since(5) List<Setting> settings) implements LayoutChange {
+        public AddService(String service, List<ShardInfo> shards) {
+            this(service, shards, List.of());
+        }
+
         /** Its transfer copies nothing, and only keeps repairs from running while the set of streams changes. */
         @Override
         public int group() {

@@ -45,7 +45,8 @@ final class MetadataState {
         lineage = new LineageState(LogIds.METADATA, snapshot.lineage());
         adminRecords = new AdminRecords(snapshot.adminRecords());
         policies = new PolicyState(snapshot.policies());
-        placement = new PlacementState(snapshot.placement());
+        placement = new PlacementState(
+                snapshot.placement(), shardId -> layout.getTopology().findShard(shardId) != null);
         replacements = Objects.requireNonNullElse(snapshot.replacements(), ReplacementTable.EMPTY);
     }
 

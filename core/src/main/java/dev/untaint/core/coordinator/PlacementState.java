@@ -8,7 +8,9 @@ import dev.untaint.core.placement.Move;
 import dev.untaint.core.placement.PlacementTable;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the metadata group's replicated state that holds the members, the assignments and the last moves. */
@@ -20,10 +22,13 @@ public final class PlacementState {
 
     private final PlacementTable table = new PlacementTable();
     private final ArrayDeque<Move> moves = new ArrayDeque<>();
+    private final IntPredicate isInLayout;
     private long moveCount;
     private long failoverCount;
 
-    PlacementState(@Nullable Snapshot snapshot) {
+    /** {@code isInLayout} tests a shard id. */
+    PlacementState(@Nullable Snapshot snapshot, IntPredicate isInLayout) {
+        this.isInLayout = isInLayout;
         if (snapshot != null) {
             table.applyDelta(snapshot.table);
             moves.addAll(snapshot.moves);
@@ -78,10 +83,18 @@ public final class PlacementState {
                         && previous.service().equals(member.service())
                         && (member.nodeId() == Member.NONE
                                 ? NodeIds.isJoinedNode(previous.nodeId())
-                                : member.nodeId() == previous.nodeId())
+                                : member.nodeId() == previous.nodeId() || isRenumbered(previous, member))
                 ? ""
                 : "the name or id of " + member.name() + " belongs to node " + previous.name() + " of service "
                         + previous.service();
+    }
+
+    /** A node of the cluster file may get another {@code shard_id} until its shard is added. */
+    private boolean isRenumbered(Member previous, Member next) {
+        return NodeIds.isShard(previous.nodeId())
+                && NodeIds.isShard(next.nodeId())
+                && !isInLayout.test(previous.nodeId())
+                && table.findMember(next.nodeId()) == null;
     }
 
     private CommandResult saveMember(Member member) {
@@ -90,6 +103,10 @@ public final class PlacementState {
             return new CommandResult.Conflict(conflict);
         }
         Member previous = findMember(member.name());
+        if (previous != null && isRenumbered(previous, member)) {
+            table.putMember(previous.withState(Member.State.REMOVED));
+            previous = null;
+        }
         int nodeId = previous != null
                 ? previous.nodeId()
                 : member.nodeId() != Member.NONE ? member.nodeId() : getNextJoinedNodeId();
@@ -120,7 +137,7 @@ public final class PlacementState {
     private @Nullable Member findMember(String name) {
         return table.streamMembers()
                 .filter(member -> member.name().equals(name))
-                .findFirst()
+                .min(Comparator.comparing(member -> member.state() == Member.State.REMOVED))
                 .orElse(null);
     }
 

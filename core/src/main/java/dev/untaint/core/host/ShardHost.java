@@ -50,6 +50,9 @@ public final class ShardHost {
 
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
     private static final long TICK_MILLIS = 50;
+
+    /** Longer than a change of the coordinator, which responds to each heartbeat. */
+    private static final long COORDINATOR_TIMEOUT_MILLIS = 8_000;
     /** After a handover, a stopping process refuses calls for this long, until all callers know the new owner. */
     private static final long LINGER_MILLIS = 400;
     /** Shards other than the home shard get this fraction of its heap for a repair's feed. */
@@ -94,6 +97,7 @@ public final class ShardHost {
     private final long processId;
     private List<ShardReport.Role> reportedRoles = List.of();
     private long heartbeatMillis = Long.MIN_VALUE;
+    private long coordinatorResponseMillis = Long.MIN_VALUE / 2;
 
     private @Nullable Runnable onStopped;
 
@@ -225,9 +229,12 @@ public final class ShardHost {
             return Optional.of("the process is stopping");
         }
         HostedShard home = shards.get(host.self.nodeId());
-        // A process without a home shard can forward requests while its standbys catch up.
+        Member member = host.table.findMember(host.self.nodeId());
+        if (member != null && member.state() == Member.State.REMOVED) {
+            return Optional.of("the process has been removed");
+        }
         boolean ready = home == null
-                ? host.table.findMember(host.self.nodeId()) != null
+                ? member != null && (shards.values().stream().anyMatch(HostedShard::isReady) || canForward())
                 : home.isReady()
                         || (home.hasBeenReady() && shards.values().stream().anyMatch(HostedShard::isReady));
         return ready
@@ -237,6 +244,13 @@ public final class ShardHost {
                         .filter(reason -> !reason.isEmpty())
                         .findFirst()
                         .or(() -> Optional.of("the shard is recovering or has no lease"));
+    }
+
+    /** A process can forward requests without a shard, or while its standbys catch up, unless it knows of an outage. */
+    private boolean canForward() {
+        return host.getMonotonicMillis() - coordinatorResponseMillis < COORDINATOR_TIMEOUT_MILLIS
+                && shards.values().stream()
+                        .allMatch(hosted -> hosted.shard.getOutageReason().isEmpty());
     }
 
     public @Nullable Shard findShard(int shardId) {
@@ -282,6 +296,9 @@ public final class ShardHost {
     }
 
     private void onUpdate(int senderNodeId, PlacementMessage.Update update) {
+        if (update.fromLeader()) {
+            coordinatorResponseMillis = host.getMonotonicMillis();
+        }
         if (update.layoutChanges().size() > host.topology.getVersion()) {
             host.topology = host.topology.withChanges(update.layoutChanges());
             var layout = new StreamMessage.LayoutUpdate(update.layoutChanges(), false);

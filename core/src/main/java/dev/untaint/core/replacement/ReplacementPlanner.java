@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from rounds of probes which log node to replace. The metadata group's leader has one. Not thread-safe.
  *
- * <p>A node is replaced once neither the leader nor its two peers have reached it for the timeout. Both peers must be
+ * <p>A node is replaced once neither the leader nor its two peers have reached it for the timeout, as is a spare
+ * whose disk failed before it could save its replacement. Both peers must be
  * ready, so that they provably have every acknowledged entry, and a group replaces one replica at a time.
  */
 public final class ReplacementPlanner {
@@ -63,8 +64,10 @@ public final class ReplacementPlanner {
                 .toList();
         List<Node> down = isPartition(round.logNodes, unreachable)
                 ? List.of()
-                : unreachable.stream()
-                        .filter(node -> !isReachedByPeer(round, node))
+                : round.logNodes.stream()
+                        .filter(node -> unreachable.contains(node)
+                                ? !isReachedByPeer(round, node)
+                                : round.testReport(node, report -> report.disk().hasFailed()))
                         .toList();
         downtimeMillisByName.keySet().retainAll(down.stream().map(Node::name).toList());
         Replacement due = null;

@@ -2,12 +2,14 @@ package dev.untaint.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.coordinator.CommandResult.Accepted;
 import dev.untaint.core.coordinator.CommandResult.Conflict;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.List;
@@ -72,5 +74,19 @@ class MetadataStateTest {
 
     private CommandResult commitRepair(long id) {
         return state.apply(new MetadataCommand.Commit(id, new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO)));
+    }
+
+    @Test
+    void nodeGetsAnotherShardIdOnlyUntilItsShardIsAdded() {
+        var member = new Member(2, "s-2", "s", "host", 1, "", "", 1, Member.State.ACTIVE);
+        var layout = new MetadataState(new Topology(1, List.of(new ShardInfo(3, "s", 0, 0))), MetadataSnapshot.EMPTY);
+        layout.apply(new MetadataCommand.SaveMember(member));
+
+        assertThat(layout.apply(new MetadataCommand.SaveMember(member.withNodeId(3))))
+                .isEqualTo(new Accepted(3));
+        assertThat(layout.apply(new MetadataCommand.SaveMember(member.withNodeId(3))))
+                .isEqualTo(new Accepted(3));
+        assertThat(layout.apply(new MetadataCommand.SaveMember(member.withNodeId(4))))
+                .isInstanceOf(Conflict.class);
     }
 }

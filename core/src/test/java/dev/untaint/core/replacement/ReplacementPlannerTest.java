@@ -28,12 +28,21 @@ class ReplacementPlannerTest {
     private final Set<String> downNames = new HashSet<>(Set.of("n4"));
     private final Set<String> unreadyNames = new HashSet<>();
     private final Set<String> namesThatReachAll = new HashSet<>();
+    private final Set<String> failedNames = new HashSet<>();
     private long nowMillis;
 
     @Test
     void replacesANodeAfterTheTimeout() {
         assertThat(runRounds(TIMEOUT_SECONDS)).isNull();
         assertThat(runRounds(1)).isEqualTo(EXPECTED);
+    }
+
+    @Test
+    void replacesAReachableNodeWhoseDiskHasFailed() {
+        downNames.clear();
+        failedNames.add("n4");
+
+        assertThat(runRounds(TIMEOUT_SECONDS + 1)).isEqualTo(EXPECTED);
     }
 
     @Test
@@ -134,6 +143,6 @@ class ReplacementPlannerTest {
                 !unreadyNames.contains(name),
                 unreachableNames,
                 ReplacementTable.EMPTY,
-                DiskReport.EMPTY);
+                failedNames.contains(name) ? DiskReport.FAILED : DiskReport.EMPTY);
     }
 }

@@ -16,7 +16,8 @@ class ReplacementVerifierTest {
     void currentReplicaRefutesAnyNumberOfDisks() {
         NodeReport holder = createReport("log-0-0", CLAIM, 9);
         NodeReport spare = createReport("spare", CLAIM, 9);
-        NodeReport current = new NodeReport("", "log-0-1", true, List.of(), EMPTY, new DiskReport(0, true, 1, EMPTY));
+        NodeReport current =
+                new NodeReport("", "log-0-1", true, List.of(), EMPTY, new DiskReport(0, true, 1, EMPTY, false));
 
         assertThat(runRounds(current, holder, spare)).isEqualTo(EMPTY);
         assertThat(runRounds(holder, current, spare)).isEqualTo(EMPTY);
@@ -55,8 +56,10 @@ class ReplacementVerifierTest {
 
     @Test
     void currentReplicaTakesAProvenReplacement() {
-        NodeReport current = new NodeReport("", "log-0-1", true, List.of(), EMPTY, new DiskReport(0, true, 1, EMPTY));
-        NodeReport leader = new NodeReport("", "log-0-0", true, List.of(), CLAIM, new DiskReport(0, true, 1, CLAIM));
+        NodeReport current =
+                new NodeReport("", "log-0-1", true, List.of(), EMPTY, new DiskReport(0, true, 1, EMPTY, false));
+        NodeReport leader =
+                new NodeReport("", "log-0-0", true, List.of(), CLAIM, new DiskReport(0, true, 1, CLAIM, false));
 
         assertThat(runRounds(current, leader)).isEqualTo(CLAIM);
     }
@@ -70,6 +73,6 @@ class ReplacementVerifierTest {
     }
 
     private static NodeReport createReport(String name, ReplacementTable table, long lastUseMillis) {
-        return new NodeReport("", name, false, List.of(), table, new DiskReport(0, false, lastUseMillis, EMPTY));
+        return new NodeReport("", name, false, List.of(), table, new DiskReport(0, false, lastUseMillis, EMPTY, false));
     }
 }

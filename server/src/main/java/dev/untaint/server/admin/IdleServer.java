@@ -21,12 +21,13 @@ public final class IdleServer implements AutoCloseable {
     private static final long MAX_BODY_BYTES = 16 << 20;
 
     private final NodeConfig node;
-    private final String unreadyReason;
+    private final Supplier<String> unreadyReason;
     private final CertificateMonitor certificates;
     private final Javalin server;
 
-    /** {@code unreadyReason} is empty for a spare. */
-    public IdleServer(ClusterFile cluster, NodeConfig node, String unreadyReason, Supplier<NodeReport> report) {
+    /** {@code unreadyReason} is empty for a usable spare. */
+    public IdleServer(
+            ClusterFile cluster, NodeConfig node, Supplier<String> unreadyReason, Supplier<NodeReport> report) {
         this.node = node;
         this.unreadyReason = unreadyReason;
         certificates = new CertificateMonitor(cluster, node.name());
@@ -54,7 +55,8 @@ public final class IdleServer implements AutoCloseable {
     }
 
     private String getError() {
-        return unreadyReason.isEmpty() ? certificates.findError().orElse("") : unreadyReason;
+        String reason = unreadyReason.get();
+        return reason.isEmpty() ? certificates.findError().orElse("") : reason;
     }
 
     private void checkReady(Context context) {

@@ -1,6 +1,7 @@
 package dev.untaint.server.replica;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
@@ -13,6 +14,8 @@ import dev.untaint.core.placement.Member;
 import dev.untaint.transport.JoinExchange;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Responds to a process that joins the cluster. It runs on the owner thread. */
@@ -27,10 +30,11 @@ final class JoinHandler {
             @Nullable Coordinator coordinator,
             Consumer<JoinExchange.Response> respond) {
         Member member = request.member();
+        Topology topology = node.topology().get();
         boolean isRunning = member.nodeId() != Member.NONE;
         // The file of a large cluster takes milliseconds to serialize, and a running process has it.
-        IntConsumer sendFile = nodeId -> Thread.startVirtualThread(
-                () -> respond.accept(new JoinExchange.Response(isRunning ? "" : file.toJson(), nodeId, "")));
+        IntConsumer sendFile = nodeId -> Thread.startVirtualThread(() -> respond.accept(new JoinExchange.Response(
+                isRunning ? "" : addSettings(file, topology, member.service()).toJson(), nodeId, "")));
         if (!request.register() || coordinator == null || !coordinator.isLeader()) {
             sendFile.accept(Member.NONE);
             return;
@@ -59,6 +63,19 @@ final class JoinHandler {
                         }
                     });
         }
+    }
+
+    /** A file that lacks the nodes of an added service lacks the application's settings for it too. */
+    private static ClusterFile addSettings(ClusterFile file, Topology topology, String service) {
+        if (file.getServiceNodes().stream().anyMatch(listed -> listed.service().equals(service))) {
+            return file;
+        }
+        return file.withApplicationSettings(topology.getChanges().stream()
+                .flatMap(change -> change instanceof LayoutChange.AddService added
+                                && added.service().equals(service)
+                        ? added.settings().stream()
+                        : Stream.empty())
+                .collect(Collectors.toMap(LayoutChange.Setting::name, LayoutChange.Setting::value)));
     }
 
     private static String findRefusal(JoinExchange.Request request, ClusterFile file, Coordinator coordinator) {

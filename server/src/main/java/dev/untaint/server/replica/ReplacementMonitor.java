@@ -50,6 +50,7 @@ public final class ReplacementMonitor implements AutoCloseable {
     private final ClusterFileWatcher watcher;
     private @Nullable NodeProber prober;
     private ReplacementPlanner planner = new ReplacementPlanner();
+    private volatile String diskError = "";
     private volatile DiskReport disk = DiskReport.EMPTY;
     private volatile ReplacementTable table;
     private volatile List<String> unreachableNames = List.of();
@@ -60,6 +61,11 @@ public final class ReplacementMonitor implements AutoCloseable {
         tableFile = new ReplacementFile(node.dataDirectory());
         table = tableFile.readTable();
         watcher = ClusterFileWatcher.start(clusterFile, _ -> {});
+    }
+
+    /** Returns why this unused spare cannot take over a replica, or an empty string. */
+    public String getDiskError() {
+        return diskError;
     }
 
     public ReplacementTable getTable() {
@@ -82,6 +88,9 @@ public final class ReplacementMonitor implements AutoCloseable {
         if (watcher.getCurrent().getSpareNodes().isEmpty()) {
             return;
         }
+        if (!(config instanceof LogNodeConfig) && table.findBySpare(nodeName) == null) {
+            checkDisk();
+        }
         if (prober == null) {
             prober = new NodeProber(watcher.getCurrent());
         }
@@ -99,11 +108,16 @@ public final class ReplacementMonitor implements AutoCloseable {
                 .toList();
         verifyTable(replicas, decidedTable, reports);
         if (isLeader) {
+            int groupCount = callCoordinator(
+                    replicas,
+                    coordinator -> coordinator.getLayoutStatus().topology().getGroupCount(),
+                    0);
+            // A group that is only in the file may never have started.
+            List<LogNodeConfig> logNodes = cluster.getLogNodes().stream()
+                    .filter(node -> node.group() < groupCount)
+                    .toList();
             var round = new ReplacementPlanner.Round(
-                    probedTable,
-                    toPlannerNodes(cluster.getLogNodes()),
-                    toPlannerNodes(cluster.getSpareNodes()),
-                    reports);
+                    probedTable, toPlannerNodes(logNodes), toPlannerNodes(cluster.getSpareNodes()), reports);
             proposeReplacement(replicas, cluster, round);
         } else {
             planner = new ReplacementPlanner();
@@ -130,6 +144,18 @@ public final class ReplacementMonitor implements AutoCloseable {
         }
     }
 
+    /** An unused spare has no other reason to write. */
+    private void checkDisk() throws IOException {
+        try {
+            tableFile.writeTable(table);
+            diskError = "";
+        } catch (IOException error) {
+            diskError = "cannot write to data_directory " + config.dataDirectory() + ": " + error;
+            disk = DiskReport.FAILED;
+            throw error;
+        }
+    }
+
     private void verifyTable(
             @Nullable NodeReplicas replicas, ReplacementTable decidedTable, Map<String, NodeReport> reports)
             throws IOException {
@@ -146,12 +172,12 @@ public final class ReplacementMonitor implements AutoCloseable {
                 false,
                 unreachableNames,
                 table,
-                new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable()));
+                new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable(), false));
         // In the first round, this node does not listen yet.
         Map<String, NodeReport> allReports = new HashMap<>(reports);
         allReports.put(nodeName, own);
         saveTable(verifier.updateTable(decidedTable, own, allReports.values()));
-        disk = new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable());
+        disk = new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable(), false);
     }
 
     private Map<String, NodeConfig> selectTargets(ClusterFile cluster, boolean isLeader) {

@@ -147,6 +147,11 @@ public final class Admission {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
         } else if (call.attempt != null && !call.attempt.loaded && !parts.resumption.loadJournal(call, call.attempt)) {
             parked.add(call);
+        } else if (isRetiredRequest(call)) {
+            parts.runner.abort(
+                    call,
+                    call.mayFollowEarlierAttempt() ? Outcome.OUTCOME_UNKNOWN : Outcome.INVALID_REQUEST,
+                    "service " + context.info.service() + " is retired");
         } else if (parts.policy.refusesCall(call)) {
             context.count(Counter.REQUESTS_CONTAINED);
             parts.runner.abort(
@@ -173,6 +178,14 @@ public final class Admission {
                 && call.stepCount == 0
                 && !(call.request.isResubmitted() && call.attempt != null && call.attempt.repeated)
                 && parts.effects.holds.holdsChild(call.request);
+    }
+
+    /** A client's request may have arrived before its process knew the layout. */
+    private boolean isRetiredRequest(Call call) {
+        return call.stepCount == 0
+                && call.isRoot()
+                && call.childDueMillis == 0
+                && context.topology.isRetired(context.info.service());
     }
 
     /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -45,7 +46,8 @@ public final class LayoutEndpoints {
             @Nullable String node, @Nullable String source) {}
 
     /** {@code nodes} has the entries of a cluster file for all shards of the service. */
-    private record ServiceRequest(@Nullable List<JsonNode> nodes) {}
+    private record ServiceRequest(
+            @Nullable List<JsonNode> nodes, @Nullable Map<String, @Nullable String> applicationSettings) {}
 
     private record RetirementRequest(
             @Nullable String service, @Nullable Boolean retired) {}
@@ -86,7 +88,11 @@ public final class LayoutEndpoints {
             readStatus(); // Only the coordinator's cluster file counts.
             MetadataCommand command = parseRequest.apply(context);
             if (command instanceof MetadataCommand.LayoutCommand) {
-                local.submit(context, "layout.change", "cluster", context.path() + " " + context.body(), command);
+                // The body of a new service may have secrets in its settings.
+                String details = command instanceof MetadataCommand.ChangeLayout(LayoutChange.AddService added)
+                        ? added.service()
+                        : context.body();
+                local.submit(context, "layout.change", "cluster", context.path() + " " + details, command);
             } else {
                 local.submit(command);
             }
@@ -109,14 +115,18 @@ public final class LayoutEndpoints {
     private MetadataCommand parseMoveRequest(Context context) {
         MoveRequest request = Json.readBody(context, MoveRequest.class);
         return new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(
-                getNode(requireMember("node", request.node)).shardId(), requireMember("group", request.group)));
+                getShardId(requireMember("node", request.node)), requireMember("group", request.group)));
     }
 
     private MetadataCommand parseShardRequest(Context context) {
         ShardRequest request = Json.readBody(context, ShardRequest.class);
         ServiceNodeConfig node = getNode(requireMember("node", request.node));
+        String conflict = local.readCoordinator(coordinator -> coordinator.findMemberConflict(node.toMember()));
+        if (!conflict.isEmpty()) {
+            throw ApiException.createConflict(conflict + "; give the node another name or shard_id");
+        }
         Topology topology = readStatus().topology();
-        int namedId = request.source == null ? -1 : getNode(request.source).shardId();
+        int namedId = request.source == null ? -1 : getShardId(request.source);
         ShardInfo source = topology.getShards().stream()
                 .filter(shard -> shard.service().equals(node.service()) && (namedId < 0 || shard.id() == namedId))
                 .max(Comparator.comparingDouble(shard -> topology.getKeyShare(shard.id())))
@@ -127,11 +137,11 @@ public final class LayoutEndpoints {
 
     /** Makes the service's processes members, so that no other host needs a new cluster file. */
     private MetadataCommand registerService(Context context) {
-        List<ServiceNodeConfig> nodes =
-                requireMember("nodes", Json.readBody(context, ServiceRequest.class).nodes).stream()
-                        .map(LayoutEndpoints::parseNode)
-                        .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
-                        .toList();
+        ServiceRequest request = Json.readBody(context, ServiceRequest.class);
+        List<ServiceNodeConfig> nodes = requireMember("nodes", request.nodes).stream()
+                .map(LayoutEndpoints::parseNode)
+                .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
+                .toList();
         if (nodes.isEmpty()
                 || IntStream.range(0, nodes.size())
                         .anyMatch(index -> nodes.get(index).shard() != index
@@ -142,7 +152,8 @@ public final class LayoutEndpoints {
         }
         var change = new LayoutChange.AddService(
                 nodes.getFirst().service(),
-                nodes.stream().map(ServiceNodeConfig::toShardInfo).toList());
+                nodes.stream().map(ServiceNodeConfig::toShardInfo).toList(),
+                listChangedSettings(request));
         Topology topology = readStatus().topology();
         if (!topology.hasService(change.service())) {
             ClusterFile file = cluster.get();
@@ -160,6 +171,17 @@ public final class LayoutEndpoints {
         return new MetadataCommand.ChangeLayout(change);
     }
 
+    private List<LayoutChange.Setting> listChangedSettings(ServiceRequest request) {
+        Map<String, String> known = cluster.get().applicationSettings();
+        return Stream.ofNullable(request.applicationSettings)
+                .flatMap(settings -> settings.entrySet().stream())
+                .map(entry -> new LayoutChange.Setting(
+                        entry.getKey(), requireMember("application_settings." + entry.getKey(), entry.getValue())))
+                .filter(setting -> !setting.value().equals(known.get(setting.name())))
+                .sorted(Comparator.comparing(LayoutChange.Setting::name))
+                .toList();
+    }
+
     private static ServiceNodeConfig parseNode(JsonNode json) {
         try {
             if (ConfigJson.convert(json, NodeConfig.class) instanceof ServiceNodeConfig node) {
@@ -175,6 +197,15 @@ public final class LayoutEndpoints {
         RetirementRequest request = Json.readBody(context, RetirementRequest.class);
         return new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(
                 requireMember("service", request.service), requireMember("retired", request.retired)));
+    }
+
+    /** The coordinator's file need not have the nodes of an added service. */
+    private int getShardId(String name) {
+        return createJson(readStatus()).shards.stream()
+                .filter(shard -> shard.node.equals(name))
+                .mapToInt(ShardJson::shardId)
+                .findFirst()
+                .orElseGet(() -> getNode(name).shardId());
     }
 
     private ServiceNodeConfig getNode(String name) {

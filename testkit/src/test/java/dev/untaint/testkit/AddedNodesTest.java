@@ -1,0 +1,99 @@
+package dev.untaint.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.untaint.client.AdminClient;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterGrowth;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.InProcessCluster;
+import dev.untaint.launcher.Ports;
+import dev.untaint.runtime.ClusterJoin;
+import dev.untaint.runtime.JoinOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes are added with an operator's copy of the cluster file, which no running node reads. */
+@Timeout(180)
+class AddedNodesTest {
+    private static final String HOST = "127.0.0.1";
+
+    @TempDir
+    Path directory;
+
+    private InProcessCluster cluster;
+    private AdminClient admin;
+    private ClusterGrowth growth;
+
+    @BeforeEach
+    void startCluster() throws InterruptedException, IOException {
+        ClusterSpec spec = ClusterSpec.builder(ScriptApplication.NAME)
+                .service("s0", 1)
+                .basePort(Ports.findFreeRange(30))
+                .build();
+        cluster = InProcessCluster.start(
+                ClusterDirectory.create(directory.resolve("cluster"), spec), new ScriptApplication());
+        admin = new AdminClient(cluster.getClusterFile());
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        cluster.getClusterFile().write(copy.resolve(ClusterFile.FILE_NAME));
+        growth = new ClusterGrowth(new ClusterDirectory(copy), null, _ -> {});
+    }
+
+    @AfterEach
+    void stopCluster() {
+        growth.close();
+        admin.close();
+        cluster.close();
+    }
+
+    @Test
+    void addedServiceKeepsItsSettingsItsNameAndItsId() throws InterruptedException {
+        ClusterFile original = cluster.getClusterFile();
+        Map<String, String> settings = Map.of("service_count", "2");
+        var added = (ServiceNodeConfig)
+                growth.writeService("s1", 1, List.of(HOST), settings).getFirst();
+        admin.addService(List.of(added), settings);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> admin.getLayout().findShard("s1-0").isPresent());
+        original.write(directory.resolve("copy").resolve(ClusterFile.FILE_NAME));
+
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(joinProcess("extra", "s1").applicationSettings())
+                        .containsAllEntriesOf(settings));
+        assertThat(admin.moveStream("s1-0", 0).change()).isNull();
+        assertThat(growth.writeShard("s0", null, HOST).shardId()).isEqualTo(added.shardId() + 1);
+    }
+
+    @Test
+    void newShardAvoidsTheNameOfAJoinedProcess() throws InterruptedException {
+        joinProcess("s0-1", "s0");
+
+        assertThat(growth.writeShard("s0", null, HOST).name()).isEqualTo("s0-1-home");
+    }
+
+    private ClusterFile joinProcess(String name, String service) throws InterruptedException {
+        int port = Ports.findFreeRange(2);
+        return ClusterFile.read(ClusterJoin.registerProcess(new JoinOptions(
+                List.of(cluster.getClusterFile().getNode("log-0-0").getAddress()),
+                name,
+                service,
+                HOST,
+                port,
+                port + 1,
+                directory.resolve(name),
+                null)));
+    }
+}
