@@ -13,6 +13,7 @@ import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -21,6 +22,8 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.resubmission.Answer;
+import dev.untaint.core.resubmission.Footprint;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.environment.SimulatedStore;
@@ -32,6 +35,7 @@ import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -426,6 +430,81 @@ class ResubmissionOrderTest {
 
         assertThat(getResult(sender)).isEqualTo("WRITE_CONFLICT");
         assertValue(B, 20);
+        scenario.assertPromisesHold();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersAChildThatNeverStartedByItsDueTime(boolean sharesKey) {
+        runTainted(sharesKey ? B : A, new Instruction.Send(createCommand(B, set(3)), 8_000));
+        scenario.runCommand(USER, B, set(2));
+
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertValue(B, 3);
+    }
+
+    @Test
+    void keepsAWriteThatFollowsTheDueTimeOfAChildThatNeverStarted() {
+        runTainted(A, new Instruction.Send(createCommand(B, set(3)), 8_000));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        scenario.runFor(9_000);
+        scenario.runCommand(USER, B, set(4));
+
+        resubmitRepair(1);
+
+        scenario.assertPromisesHold();
+        assertValue(B, 4);
+    }
+
+    @Test
+    void skipsAWriteThatPrecedesTheDueTimeOfARestoredChild() {
+        scenario.runCommand("eve", A, set(1));
+        runTainted(A, new Instruction.Send(createCommand(B, set(3)), 8_000));
+        scenario.runFor(100);
+        long earlier = scenario.runCommand(USER, A, GET, call(createCommand(B, set(2))))
+                .getResponse()
+                .requestId();
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        runRepair(now -> new Selector("eve", 0, now, null, null));
+        resubmitRepair(1);
+        scenario.runFor(9_000);
+
+        resubmitRepair(2);
+
+        assertThat(getResult(earlier)).isEqualTo("WRITE_CONFLICT");
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void describesTheDescendantsOfResubmittedRequestsInBoundedAnswers() {
+        scenario.runCommand("eve", A, set(1));
+        Instruction[] program = new Instruction[301];
+        Arrays.fill(program, new Instruction.Send(createCommand(B, add(1)), 0));
+        program[0] = GET;
+        runTainted(A, program);
+        scenario.runFor(2_000);
+        repairAndResubmit(FORGER);
+        List<List<Footprint>> answers = new ArrayList<>();
+        scenario.getCluster().getNetwork().addFilter(envelope -> {
+            if (envelope.message() instanceof ControlMessage.ResubmissionAnswer message
+                    && message.answer() instanceof Answer.Footprints answer) {
+                answers.add(answer.footprints());
+            }
+            return envelope;
+        });
+
+        repairAndResubmit("eve");
+
+        assertThat(answers).anyMatch(footprints -> !footprints.isEmpty());
+        assertThat(answers)
+                .allSatisfy(footprints -> assertThat(footprints)
+                        .hasSizeLessThanOrEqualTo(256)
+                        .map(Footprint::start)
+                        .noneMatch(start -> start != null && start.request().rerun() != null));
+        assertValue(B, 300);
         scenario.assertPromisesHold();
     }
 

@@ -154,10 +154,10 @@ final class ResubmissionParticipant {
         IntFunction<ServiceTraits> traits = dispatcher.copyTraits();
         switch (message.question()) {
             case Question.ListEntries question -> listEntries(question, order, traits, reply);
-            case Question.DescribeRequests(long[] requestIds) ->
+            case Question.DescribeRequests question ->
                 reads.submit(
                         id,
-                        history -> history.describeRequests(requestIds, traits),
+                        history -> history.describeRequests(question, traits),
                         footprints ->
                                 reply.accept(new Answer.Footprints(footprints, term.state.getExpiredBeforeMillis())));
             case Question.ExecuteDecisions question -> dispatcher.startBatch(question, reply);
@@ -219,9 +219,7 @@ final class ResubmissionParticipant {
         String service = term.state.getLayout().getTopology().getShard(shardId).service();
         reads.submit(
                 List.of(shardId, lookup.lookupId()),
-                history -> lookup.keys().stream()
-                        .map(key -> history.getKeyWrites(service, key).listFields())
-                        .toList(),
+                history -> history.listKeyWrites(service, lookup.keys()),
                 writes -> term.node.send(shardId, new StreamMessage.KeyWritesResult(lookup.lookupId(), writes)));
     }
 }

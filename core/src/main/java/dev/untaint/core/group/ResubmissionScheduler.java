@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -134,32 +135,37 @@ final class ResubmissionScheduler {
             return;
         }
         // A request that has to wait for its shard is described again, since a live write may have caused a conflict.
-        Map<Long, Task> roots = new TreeMap<>();
+        NavigableMap<Long, Task> roots = new TreeMap<>();
         for (Task task : listUndecidedTasks()) {
             task.footprint = new TreeFootprint(task.node.getId());
             roots.put(task.node.getId(), task);
         }
-        describeLevel(plan, roots);
+        describeRequests(plan, roots, true);
     }
 
-    private void describeLevel(ResubmissionPlan plan, Map<Long, Task> level) {
-        if (level.isEmpty()) {
+    /** Each question has at most {@link #MAX_UNDECIDED} requests, which bounds its answer. All roots fit the first. */
+    private void describeRequests(ResubmissionPlan plan, NavigableMap<Long, Task> pending, boolean areRoots) {
+        if (pending.isEmpty()) {
             executeDecisions(plan);
             return;
         }
-        var question = new Question.DescribeRequests(toArray(level.keySet()));
-        Map<Long, Task> nextLevel = new TreeMap<>();
+        Map<Long, Task> page = new TreeMap<>();
+        while (page.size() < MAX_UNDECIDED && !pending.isEmpty()) {
+            Map.Entry<Long, Task> entry = pending.pollFirstEntry();
+            page.put(entry.getKey(), entry.getValue());
+        }
+        var question = new Question.DescribeRequests(toArray(page.keySet()), areRoots);
         questions.askGroups(
                 _ -> question,
                 Answer.Footprints.class,
                 (_, answer) -> {
                     expiredBeforeMillis = Math.max(expiredBeforeMillis, answer.expiredBeforeMillis());
                     for (Footprint footprint : answer.footprints()) {
-                        Task task = Objects.requireNonNull(level.get(footprint.requestId()));
-                        Arrays.stream(task.footprint.addFootprint(footprint)).forEach(id -> nextLevel.put(id, task));
+                        Task task = Objects.requireNonNull(page.get(footprint.requestId()));
+                        Arrays.stream(task.footprint.addFootprint(footprint)).forEach(id -> pending.put(id, task));
                     }
                 },
-                () -> describeLevel(plan, nextLevel));
+                () -> describeRequests(plan, pending, false));
     }
 
     private void executeDecisions(ResubmissionPlan plan) {
@@ -220,6 +226,7 @@ final class ResubmissionScheduler {
         long maxDelayMillis = task.node.hasFieldSuccessors() ? task.footprint.getMaxDelayMillis() : 0;
         var tracker = new RerunTracker(plan.getRequests(), requestId, maxDelayMillis, getClusterMillis());
         task.tracker = tracker;
+        task.footprint = new TreeFootprint(task.node.getId()); // Frees it: far more tasks are tracked than undecided.
         return tracker;
     }
 

@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a resubmitted request, its calls and its descendants know of the undone request that they replace. "The
@@ -22,10 +23,12 @@ import java.util.List;
  * @param descendantIds the original's descendants, and the requests that those replaced
  * @param emitSites the {@code requestSite} of each descendant of the original
  * @param requestSite identifies the request that has this copy within its tree, by the sends that lead to it
- * @param childSites only in the record of a step: those of its sends that the original also had
+ * @param childSites only in the record of a step: those of its sends that the original also had, or with a delay
  * @param lastPositions that of the original's last write to each field, if it is not the one in {@code positions}
  * @param descendants those of {@code descendantIds} with which a new descendant can be paired
  * @param inputChanged the request that has this copy has another input than the original's descendant at its site
+ * @param dueMillis when the request that has this copy would have been due in the original's tree, if it has a delay,
+ *     or follows one, and never started there; else 0
  */
 @SelfVersioned
 public record Rerun(
@@ -43,7 +46,8 @@ public record Rerun(
         @Since(5) List<ChildSite> childSites,
         @Since(5) List<PriorPosition> lastPositions,
         @Since(5) List<PriorDescendant> descendants,
-        @Since(5) boolean inputChanged) {
+        @Since(5) boolean inputChanged,
+        @Since(5) long dueMillis) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -82,10 +86,10 @@ public record Rerun(
         }
     }
 
-    public record ChildSite(long childId, long site, boolean inputChanged) {}
+    public record ChildSite(long childId, long site, boolean inputChanged, long dueMillis) {}
 
     /** {@code targetDigest} covers the service, the key and the handler. */
-    public record PriorDescendant(long id, long site, long targetDigest, long inputDigest) {}
+    public record PriorDescendant(long id, long site, long targetDigest, long inputDigest, boolean started) {}
 
     /** Returns 0 if the original has no position for {@code term}. */
     public long findPosition(long term) {
@@ -108,12 +112,12 @@ public record Rerun(
 
     /** Returns a copy with the ids that the shard has assigned. */
     public Rerun withIds(long newSenderId, long newRequestId) {
-        return createCopy(newSenderId, newRequestId, requestSite, childSites, inputChanged);
+        return createCopy(newSenderId, newRequestId, childSites, getOwnSite());
     }
 
     /** Returns the copy for the record of a step. */
     public Rerun withChildSites(List<ChildSite> newChildSites) {
-        return createCopy(senderId, requestId, requestSite, newChildSites, inputChanged);
+        return createCopy(senderId, requestId, newChildSites, getOwnSite());
     }
 
     /** Returns the copy for a request that the step with this copy sends. */
@@ -124,16 +128,32 @@ public record Rerun(
         ChildSite own = childSites.stream()
                 .filter(child -> child.childId == childId)
                 .findFirst()
-                .orElse(new ChildSite(childId, NEW_SITE, false));
-        return createCopy(senderId, requestId, own.site, List.of(), own.inputChanged);
+                .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis));
+        return createCopy(senderId, requestId, List.of(), own);
     }
 
-    private Rerun createCopy(
-            long newSenderId,
-            long newRequestId,
-            long newRequestSite,
-            List<ChildSite> newChildSites,
-            boolean newInputChanged) {
+    /** Returns what a child needs to know of its {@code send} at {@code site}, or null if that is the default. */
+    public @Nullable ChildSite describeChild(Op.Send send, long site) {
+        boolean isKnown = emitSites.contains(site);
+        if (!isKnown && send.delayMillis() == 0) {
+            return null;
+        }
+        List<PriorDescendant> priors = listDescendants(site);
+        long inputDigest = PriorEffect.computeDigest(send.input());
+        boolean hasDueTime =
+                (dueMillis > 0 || send.delayMillis() > 0) && priors.stream().noneMatch(PriorDescendant::started);
+        return new ChildSite(
+                send.childId(),
+                isKnown ? site : NEW_SITE,
+                priors.stream().anyMatch(prior -> prior.inputDigest != inputDigest),
+                hasDueTime ? Math.max(originalMillis, dueMillis) + send.delayMillis() : 0);
+    }
+
+    private ChildSite getOwnSite() {
+        return new ChildSite(Ids.NONE, requestSite, inputChanged, dueMillis);
+    }
+
+    private Rerun createCopy(long newSenderId, long newRequestId, List<ChildSite> newChildSites, ChildSite own) {
         return new Rerun(
                 epoch,
                 originalId,
@@ -145,11 +165,12 @@ public record Rerun(
                 earlierIds,
                 descendantIds,
                 emitSites,
-                newRequestSite,
+                own.site,
                 newChildSites,
                 lastPositions,
                 descendants,
-                newInputChanged);
+                own.inputChanged,
+                own.dueMillis);
     }
 
     /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */

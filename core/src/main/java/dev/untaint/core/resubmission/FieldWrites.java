@@ -4,21 +4,37 @@ import dev.untaint.core.record.Op;
 
 /**
  * The last write of one kind to a field, among the requests that are not undone. A resubmitted request's write counts
- * at its original's time, and at all positions from the original's first write to the field up to its last.
+ * at its original's time, and at the position of the original's first write to the field.
  *
- * @param position the greatest first position
+ * @param term the field's index term, or {@link #ANY_FIELD}
  * @param unpositionedMillis the time of the last resubmitted write whose original had no step on the key, or 0
- * @param lastPosition the greatest last position
- * @param lastWriterPosition the first position of the request that has {@code lastPosition}, which identifies it
+ * @param lastPosition for other requests, a resubmitted write also counts at that of the original's last write
+ * @param dueMillis for other requests, the write of a delayed child that had not started also counts at its due time
  */
 public record FieldWrites(
-        String field,
+        long term,
         String kind,
         long position,
         long timeMillis,
         long unpositionedMillis,
-        long lastPosition,
-        long lastWriterPosition) {
+        Maximum lastPosition,
+        Maximum dueMillis) {
+    /** Stands for the fields that a {@link KeyWrites} has evicted. */
+    static final long ANY_FIELD = 0;
+
+    /** The greatest value among resubmitted requests, and the original of the one that has it. */
+    public record Maximum(long value, long originalId) {
+        static final Maximum NONE = new Maximum(0, 0);
+
+        Maximum merge(Maximum other) {
+            return value >= other.value ? this : other;
+        }
+
+        long getValueForOther(long otherOriginalId) {
+            return originalId == otherOriginalId ? 0 : value;
+        }
+    }
+
     static String getKind(Op.Write write) {
         return switch (write) {
             case Op.Put _ -> "put";
@@ -27,27 +43,28 @@ public record FieldWrites(
         };
     }
 
-    /** A field's name may take 1 KiB. */
-    FieldWrites removeNames() {
-        return new FieldWrites("", "", position, timeMillis, unpositionedMillis, lastPosition, lastWriterPosition);
+    FieldWrites withTerm(long otherTerm) {
+        return new FieldWrites(otherTerm, kind, position, timeMillis, unpositionedMillis, lastPosition, dueMillis);
     }
 
     FieldWrites merge(FieldWrites other) {
         return new FieldWrites(
-                field,
+                term,
                 kind,
                 Math.max(position, other.position),
                 Math.max(timeMillis, other.timeMillis),
                 Math.max(unpositionedMillis, other.unpositionedMillis),
-                Math.max(lastPosition, other.lastPosition),
-                lastPosition >= other.lastPosition ? lastWriterPosition : other.lastWriterPosition);
+                lastPosition.merge(other.lastPosition),
+                dueMillis.merge(other.dueMillis));
     }
 
     /** {@code originalPosition} is 0 if only the time is known. Within one millisecond, the answer is then true. */
-    boolean isAfter(long originalPosition, long originalMillis) {
+    boolean isAfter(long originalId, long originalPosition, long originalMillis) {
+        if (dueMillis.getValueForOther(originalId) >= originalMillis) {
+            return true;
+        }
         return originalPosition > 0
-                ? position > originalPosition
-                        || (lastPosition > originalPosition && lastWriterPosition != originalPosition)
+                ? Math.max(position, lastPosition.getValueForOther(originalId)) > originalPosition
                         || unpositionedMillis >= originalMillis
                 : timeMillis >= originalMillis;
     }

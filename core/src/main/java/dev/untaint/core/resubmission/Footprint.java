@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param keyPositions at most {@link #MAX_KEYS}; writes to further keys are ordered by time
  * @param lastPositions that of its last write to each field, as {@code writePositions} has that of its first
  * @param nonCommutingWrites for each field, the surviving writes that do not commute with one of its own
- * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites are 0.
+ * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites and
+ *     starts are not filled in.
  * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */
 public record Footprint(
@@ -26,7 +27,7 @@ public record Footprint(
         List<Rerun.PriorPosition> keyPositions,
         EffectFootprint outputs,
         List<Rerun.PriorPosition> lastPositions,
-        List<NonCommutingWrites> nonCommutingWrites,
+        List<FieldWrites> nonCommutingWrites,
         List<Rerun.PriorDescendant> pairableChildren,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */
@@ -34,11 +35,8 @@ public record Footprint(
 
     static final int MAX_KEYS = 256;
 
-    /** {@code delayMillis} is the delay with which a child request was sent. */
+    /** {@code delayMillis} is the delay with which a child request was sent. Only a root has its {@link Rerun}. */
     public record Start(RequestInfo request, long timeMillis, long delayMillis, boolean resubmittable) {}
-
-    /** {@code writes} has no field name: {@code term} stands for it. */
-    public record NonCommutingWrites(long term, FieldWrites writes) {}
 
     static List<Rerun.PriorPosition> listPositions(Map<Long, Long> positionsByTerm, int maxCount) {
         return positionsByTerm.entrySet().stream()

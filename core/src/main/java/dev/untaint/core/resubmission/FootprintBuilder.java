@@ -23,10 +23,11 @@ final class FootprintBuilder {
     private final SurvivorHistory history;
     private final IntFunction<ServiceTraits> traitsByShard;
     private final long requestId;
+    private final boolean root;
     private final LongArrayList childIds = new LongArrayList();
     private final Map<Long, Long> positionsByField = new LinkedHashMap<>();
     private final Map<Long, Long> lastPositionsByField = new LinkedHashMap<>();
-    private final Set<Footprint.NonCommutingWrites> nonCommutingWrites = new LinkedHashSet<>();
+    private final Set<FieldWrites> nonCommutingWrites = new LinkedHashSet<>();
     private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
     private final Map<Long, Long> positionsByKey = new LinkedHashMap<>();
     private final EffectFootprintBuilder effects;
@@ -37,10 +38,12 @@ final class FootprintBuilder {
             SurvivorHistory history,
             IntFunction<ServiceTraits> traitsByShard,
             long requestId,
+            boolean root,
             List<Rerun.PriorEffect> effects) {
         this.history = history;
         this.traitsByShard = traitsByShard;
         this.requestId = requestId;
+        this.root = root;
         this.effects = new EffectFootprintBuilder(effects);
     }
 
@@ -51,10 +54,14 @@ final class FootprintBuilder {
             if (request.id() == requestId) {
                 addStep(step, stored.shardId(), stored.position());
             } else {
-                sender = new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId());
+                sender = removeRerun(request);
             }
         }
         return !isTooLarge();
+    }
+
+    private static RequestInfo removeRerun(RequestInfo request) {
+        return new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId());
     }
 
     private void addStep(StreamRecord.Step step, int shardId, long position) {
@@ -62,7 +69,7 @@ final class FootprintBuilder {
         ServiceTraits traits = traitsByShard.apply(shardId);
         if (step.input() != null) {
             start = new Footprint.Start(
-                    step.request(),
+                    root ? step.request() : removeRerun(step.request()),
                     step.timeMillis(),
                     Math.max(0, step.childDueMillis() - Ids.getTimeMillis(requestId)),
                     traits.resubmittableHandlers().contains(step.handler()));
@@ -88,7 +95,8 @@ final class FootprintBuilder {
                     child.id(),
                     0,
                     ByteSlice.computeHash(Terms.ofKey(send.service(), send.key()), send.handler()),
-                    Rerun.PriorEffect.computeDigest(send.input())));
+                    Rerun.PriorEffect.computeDigest(send.input()),
+                    false));
         }
     }
 
@@ -102,8 +110,7 @@ final class FootprintBuilder {
         // Reading the key for every write also fills the cache, before a running request has to wait for it.
         history.getKeyWrites(service, step.key())
                 .streamNonCommuting(write, traits)
-                .forEach(
-                        writes -> nonCommutingWrites.add(new Footprint.NonCommutingWrites(term, writes.removeNames())));
+                .forEach(nonCommutingWrites::add);
     }
 
     private boolean isTooLarge() {

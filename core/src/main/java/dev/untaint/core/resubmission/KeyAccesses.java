@@ -112,7 +112,7 @@ final class KeyAccesses {
         scanAccesses.add(new PlanEntry.Access(requestId, AccessKind.COMMUTATIVE_UPDATE));
     }
 
-    /** Adds a record that is not part of the plan. */
+    /** Adds a record that is not part of the plan. It matters only for the fields that undone steps have accessed. */
     void addOtherRecord(StreamRecord record, LongPredicate isUndone) {
         if (record instanceof StreamRecord.Compensated compensated) {
             compensated.changes().forEach(change -> addChange(change.field(), change.before(), change.after()));
@@ -121,7 +121,9 @@ final class KeyAccesses {
                 if (op instanceof Op.Write write) {
                     addChange(write.field(), write.before(), write.after());
                 }
-                if (op instanceof Op.Put put && !isUndone.test(step.request().id())) {
+                if (op instanceof Op.Put put
+                        && fields.containsKey(put.field())
+                        && !isUndone.test(step.request().id())) {
                     addSurvivingPut(put);
                 }
             }
@@ -145,16 +147,15 @@ final class KeyAccesses {
     }
 
     private void addChange(String name, Value before, Value after) {
-        getField(name).addValue(before);
-        getField(name).addValue(after);
+        Field field = fields.get(name);
+        if (field != null) {
+            field.addValue(before);
+            field.addValue(after);
+        }
     }
 
     private Field getField(String name) {
         return fields.computeIfAbsent(name, _ -> new Field());
-    }
-
-    boolean isEmpty() {
-        return fields.isEmpty() && steps.isEmpty();
     }
 
     void appendEntries(List<PlanEntry> entries) {

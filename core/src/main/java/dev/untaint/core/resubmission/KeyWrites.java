@@ -4,10 +4,11 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
-import java.util.LinkedHashMap;
+import dev.untaint.core.resubmission.FieldWrites.Maximum;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -15,19 +16,20 @@ import java.util.stream.Stream;
  * and twice. Not thread-safe.
  */
 public final class KeyWrites {
+    /** Beyond this, the oldest writes count as writes to every field. A deleted field stays, so a key has no bound. */
+    public static final int MAX_FIELDS = 100_000;
+
     private final long keyTerm;
 
-    /** By field and kind. */
-    private final Map<String, Map<String, FieldWrites>> fields = new LinkedHashMap<>(4);
+    /** One element for each kind, by the field's term. */
+    private final Long2ObjectOpenHashMap<List<FieldWrites>> fields = new Long2ObjectOpenHashMap<>(4);
 
     public KeyWrites(String service, String key) {
         keyTerm = Terms.ofKey(service, key);
     }
 
     public List<FieldWrites> listFields() {
-        return fields.values().stream()
-                .flatMap(kinds -> kinds.values().stream())
-                .toList();
+        return fields.values().stream().flatMap(List::stream).toList();
     }
 
     public int getFieldCount() {
@@ -35,45 +37,94 @@ public final class KeyWrites {
     }
 
     public void addField(FieldWrites writes) {
-        fields.computeIfAbsent(writes.field(), _ -> new TreeMap<>()).merge(writes.kind(), writes, FieldWrites::merge);
+        mergeField(writes);
+        if (fields.size() > MAX_FIELDS) {
+            evictOldestFields();
+        }
+    }
+
+    private void mergeField(FieldWrites writes) {
+        List<FieldWrites> kinds = fields.computeIfAbsent(writes.term(), _ -> new ArrayList<>(1));
+        for (int index = 0; index < kinds.size(); index++) {
+            if (kinds.get(index).kind().equals(writes.kind())) {
+                kinds.set(index, kinds.get(index).merge(writes));
+                return;
+            }
+        }
+        kinds.add(writes);
+    }
+
+    private void evictOldestFields() {
+        List<List<FieldWrites>> oldest = fields.values().stream()
+                .filter(kinds -> kinds.getFirst().term() != FieldWrites.ANY_FIELD)
+                .sorted(Comparator.comparingLong(KeyWrites::findLastMillis))
+                .limit(MAX_FIELDS / 4)
+                .toList();
+        for (List<FieldWrites> kinds : oldest) {
+            fields.remove(kinds.getFirst().term());
+            kinds.forEach(writes -> mergeField(writes.withTerm(FieldWrites.ANY_FIELD)));
+        }
+    }
+
+    private static long findLastMillis(List<FieldWrites> kinds) {
+        long lastMillis = 0;
+        for (FieldWrites writes : kinds) {
+            lastMillis = Math.max(
+                    lastMillis, Math.max(writes.timeMillis(), writes.dueMillis().value()));
+        }
+        return lastMillis;
     }
 
     /** Adds the writes of a step that is not undone. */
-    public void addStep(StreamRecord.Step step, long stepPosition) {
+    public void addStep(StreamRecord.Step step, long position) {
         Rerun rerun = step.request().rerun();
-        // One millisecond earlier, so that a resubmitted request's own writes are not later than itself.
-        long timeMillis = rerun == null ? step.timeMillis() : rerun.originalMillis() - 1;
         for (Op op : step.ops()) {
             if (op instanceof Op.Write write) {
-                long position = rerun == null ? stepPosition : findPosition(rerun, write.field());
-                long lastPosition = rerun == null
-                        ? position
-                        : Math.max(position, rerun.findLastPosition(Terms.ofField(keyTerm, write.field())));
-                addField(new FieldWrites(
-                        write.field(),
-                        FieldWrites.getKind(write),
-                        position,
-                        timeMillis,
-                        position == 0 ? timeMillis : 0,
-                        lastPosition,
-                        position));
+                long term = Terms.ofField(keyTerm, write.field());
+                String kind = FieldWrites.getKind(write);
+                addField(
+                        rerun == null
+                                ? new FieldWrites(
+                                        term, kind, position, step.timeMillis(), 0, Maximum.NONE, Maximum.NONE)
+                                : describeRerunWrite(rerun, term, kind));
             }
         }
     }
 
-    /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
-    public boolean hasConflict(Rerun rerun, Op.Write write, ServiceTraits traits) {
-        long position = findPosition(rerun, write.field());
-        return streamNonCommuting(write, traits).anyMatch(last -> last.isAfter(position, rerun.originalMillis()));
+    private FieldWrites describeRerunWrite(Rerun rerun, long term, String kind) {
+        long position = findPosition(rerun, term);
+        // One millisecond earlier, so that a resubmitted request's own writes are not later than itself.
+        long timeMillis = rerun.originalMillis() - 1;
+        return new FieldWrites(
+                term,
+                kind,
+                position,
+                timeMillis,
+                position == 0 ? timeMillis : 0,
+                new Maximum(rerun.findLastPosition(term), rerun.originalId()),
+                new Maximum(rerun.dueMillis(), rerun.originalId()));
     }
 
+    /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
+    public boolean hasConflict(Rerun rerun, Op.Write write, ServiceTraits traits) {
+        long position = rerun.dueMillis() > 0 ? 0 : findPosition(rerun, Terms.ofField(keyTerm, write.field()));
+        long timeMillis = Math.max(rerun.originalMillis(), rerun.dueMillis());
+        return streamNonCommuting(write, traits)
+                .anyMatch(last -> last.isAfter(rerun.originalId(), position, timeMillis));
+    }
+
+    /** All results have the term of the field of {@code write}. */
     Stream<FieldWrites> streamNonCommuting(Op.Write write, ServiceTraits traits) {
-        return fields.getOrDefault(write.field(), Map.of()).values().stream()
+        long term = Terms.ofField(keyTerm, write.field());
+        return Stream.concat(
+                        fields.getOrDefault(term, List.of()).stream(),
+                        fields.getOrDefault(FieldWrites.ANY_FIELD, List.of()).stream()
+                                .map(evicted -> evicted.withTerm(term)))
                 .filter(last -> !(traits.isCommutative(write) && last.kind().equals(FieldWrites.getKind(write))));
     }
 
-    private long findPosition(Rerun rerun, String field) {
-        long position = rerun.findPosition(Terms.ofField(keyTerm, field));
+    private long findPosition(Rerun rerun, long term) {
+        long position = rerun.findPosition(term);
         return position > 0 ? position : rerun.findPosition(keyTerm);
     }
 }

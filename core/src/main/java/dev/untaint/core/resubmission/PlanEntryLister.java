@@ -200,7 +200,7 @@ public final class PlanEntryLister {
                     && history.isUndone(step.request().id())
                     && earlierEpochs.getOrDefault(step.request().id(), order.epoch()) > readEpoch) {
                 accesses.addUndoneWrites(step);
-            } else if (!accesses.isEmpty()) {
+            } else {
                 accesses.addOtherRecord(record, history::isUndone);
             }
         });

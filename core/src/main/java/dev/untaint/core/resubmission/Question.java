@@ -10,8 +10,9 @@ public sealed interface Question {
     @Tag(0)
     record ListEntries(Stamp planId, Stamp listId, int fromIndex) implements Question {}
 
+    /** The requests are either all {@code roots} of the plan's trees, or all descendants. */
     @Tag(1)
-    record DescribeRequests(long[] requestIds) implements Question {}
+    record DescribeRequests(long[] requestIds, boolean roots) implements Question {}
 
     /** The decisions are valid under the policy of {@code policyVersion} only. */
     @Tag(2)

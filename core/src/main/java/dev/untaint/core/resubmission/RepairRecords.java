@@ -4,6 +4,7 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult;
+import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class RepairRecords {
     private final Long2ObjectOpenHashMap<List<Rerun.PriorEffect>> effectsByRequest = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<ResubmissionResult> resultsByOriginal = new Long2ObjectOpenHashMap<>();
+
+    /** Apart from the other results, since all members of a large repair may be skipped. */
+    private final Long2ObjectOpenHashMap<SkipReason> skipReasonsByOriginal = new Long2ObjectOpenHashMap<>();
+
     private final Long2ObjectOpenHashMap<Outcome> outcomesByRequest = new Long2ObjectOpenHashMap<>();
     private final LongOpenHashSet conflictedIds = new LongOpenHashSet();
     private final List<PlanEntry.Replacement> replacements = new ArrayList<>();
@@ -39,7 +44,8 @@ final class RepairRecords {
         }
         switch (record instanceof StreamRecord.Resubmitted resubmitted ? resubmitted.result() : null) {
             case null -> {}
-            case ResubmissionResult.Skipped skipped -> resultsByOriginal.put(skipped.originalId(), skipped);
+            case ResubmissionResult.Skipped skipped ->
+                skipReasonsByOriginal.put(skipped.originalId(), skipped.reason());
             case ResubmissionResult.Ran ran -> {
                 resultsByOriginal.put(ran.originalId(), ran);
                 outcomesByRequest.put(ran.requestId(), ran.outcome());
@@ -59,8 +65,11 @@ final class RepairRecords {
         return effectsByRequest.getOrDefault(requestId, List.of());
     }
 
+    /** A skip has no key and no handler here. */
     @Nullable ResubmissionResult findResult(long originalId) {
-        return resultsByOriginal.get(originalId);
+        ResubmissionResult ran = resultsByOriginal.get(originalId);
+        SkipReason reason = skipReasonsByOriginal.get(originalId);
+        return ran != null || reason == null ? ran : new ResubmissionResult.Skipped(originalId, "", "", reason);
     }
 
     /** Returns null unless {@code requestId} is a resubmitted request, or a descendant of one, that has ended. */

@@ -4,7 +4,9 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.resubmission.PlanEntry.AccessKind;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -27,7 +29,11 @@ public final class ResubmissionPlan {
     }
 
     private final UndoneRequests requests;
-    private final ArrayDeque<Decision.Skip> skips = new ArrayDeque<>();
+
+    /** Their skips are created on demand, since their number has no bound if the entries have overflowed. */
+    private final LongIterator unlistedIds;
+
+    private final LongArrayFIFOQueue cyclicIds = new LongArrayFIFOQueue();
     private final PriorityQueue<PlanNode> ready = new PriorityQueue<>(ID_ORDER);
 
     /** The nodes that wait for key edges only. */
@@ -38,17 +44,18 @@ public final class ResubmissionPlan {
         this.requests = requests;
         var honestNodes = new Long2ObjectLinkedOpenHashMap<PlanNode>();
         var runnableNodes = new Long2ObjectLinkedOpenHashMap<PlanNode>();
-        for (long id : requests.listIds()) {
+        long[] ids = requests.listIds();
+        unlistedIds = LongIterators.wrap(ids);
+        for (long id : ids) {
             SkipReason reason = requests.findSkipReason(id);
-            if (reason != SkipReason.MARKED && reason != SkipReason.PARENT_UNDONE) {
+            if (reason != SkipReason.MARKED
+                    && reason != SkipReason.PARENT_UNDONE
+                    && (reason != SkipReason.TOO_LARGE || requests.findReplacementId(id) != Ids.NONE)) {
                 PlanNode node = new PlanNode(id, requests.getShardId(id));
                 honestNodes.put(id, node);
                 if (requests.findReplacementId(id) != Ids.NONE || (reason == null && requests.isInScope(id))) {
                     runnableNodes.put(id, node);
                 }
-            }
-            if (reason != null) {
-                addSkip(id, reason);
             }
         }
         addValueChains(entries, honestNodes);
@@ -72,17 +79,11 @@ public final class ResubmissionPlan {
             cyclicNodes = CycleFinder.findCyclicNodes(nodes.values());
             for (PlanNode node : cyclicNodes) {
                 nodes.remove(node.id);
-                addSkip(node.id, SkipReason.ORDER_CONFLICT);
+                cyclicIds.enqueue(node.id);
             }
             // An edge to a removed node stood for the edges to that node's successors too.
             nodes.values().forEach(PlanNode::removeFieldEdges);
         } while (!cyclicNodes.isEmpty());
-    }
-
-    private void addSkip(long id, SkipReason reason) {
-        if (requests.isInScope(id) && requests.findReplacementId(id) == Ids.NONE) {
-            skips.add(new Decision.Skip(id, requests.getShardId(id), reason));
-        }
     }
 
     private void addValueChains(List<PlanEntry> entries, Long2ObjectLinkedOpenHashMap<PlanNode> nodes) {
@@ -120,7 +121,15 @@ public final class ResubmissionPlan {
 
     /** Removes and returns a decision that depends on no other, or returns null. */
     public Decision.@Nullable Skip pollSkip() {
-        return skips.poll();
+        while (unlistedIds.hasNext() || !cyclicIds.isEmpty()) {
+            boolean isCyclic = !unlistedIds.hasNext();
+            long id = isCyclic ? cyclicIds.dequeueLong() : unlistedIds.nextLong();
+            SkipReason reason = isCyclic ? SkipReason.ORDER_CONFLICT : requests.findSkipReason(id);
+            if (reason != null && requests.isInScope(id) && requests.findReplacementId(id) == Ids.NONE) {
+                return new Decision.Skip(id, requests.getShardId(id), reason);
+            }
+        }
+        return null;
     }
 
     /**

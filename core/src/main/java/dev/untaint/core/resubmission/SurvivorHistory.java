@@ -71,7 +71,7 @@ public final class SurvivorHistory {
     }
 
     /** Returns the surviving writes to a key, up to the end of the history. It is valid until the next call. */
-    public KeyWrites getKeyWrites(String service, String key) {
+    KeyWrites getKeyWrites(String service, String key) {
         CachedKey cached = keys.computeIfAbsent(new ServiceKey(service, key), CachedKey::new);
         cachedFieldCount -= cached.scannedOffset == 0 ? 0 : 1 + cached.writes.getFieldCount();
         long endOffset = history.getEndOffset();
@@ -89,6 +89,17 @@ public final class SurvivorHistory {
         return cached.writes;
     }
 
+    /** Returns the surviving writes to as many of the first {@code keyNames} as fit a message. */
+    public List<List<FieldWrites>> listKeyWrites(String service, List<String> keyNames) {
+        List<List<FieldWrites>> writesByKey = new ArrayList<>();
+        for (int fieldCount = 0; writesByKey.size() < keyNames.size() && fieldCount < KeyWrites.MAX_FIELDS; ) {
+            writesByKey.add(
+                    getKeyWrites(service, keyNames.get(writesByKey.size())).listFields());
+            fieldCount += writesByKey.getLast().size();
+        }
+        return writesByKey;
+    }
+
     /** Visits the key's writing steps and its compensations. */
     void visitKeyWrites(String service, String key, long fromOffset, long toOffset, Consumer<StoredRecord> visitor) {
         HistoryReader reader = history.createReader();
@@ -103,12 +114,14 @@ public final class SurvivorHistory {
         });
     }
 
-    /** Returns the footprints of those of {@code requestIds} that this group knows. */
-    public List<Footprint> describeRequests(long[] requestIds, IntFunction<ServiceTraits> traitsByShard) {
+    /** Returns the footprints of those of the requests that this group knows. */
+    public List<Footprint> describeRequests(
+            Question.DescribeRequests question, IntFunction<ServiceTraits> traitsByShard) {
         RepairRecords records = getRepairRecords();
         List<Footprint> footprints = new ArrayList<>();
-        for (long requestId : requestIds) {
-            var builder = new FootprintBuilder(this, traitsByShard, requestId, records.getEffects(requestId));
+        for (long requestId : question.requestIds()) {
+            var builder = new FootprintBuilder(
+                    this, traitsByShard, requestId, question.roots(), records.getEffects(requestId));
             history.find(Index.REQUEST, Terms.ofRequest(requestId), 0, Long.MAX_VALUE, builder::addRecord);
             if (!builder.isEmpty()) {
                 footprints.add(builder.build());

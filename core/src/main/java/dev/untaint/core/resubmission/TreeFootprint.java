@@ -6,6 +6,7 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,10 +25,11 @@ public final class TreeFootprint {
     private final Map<Long, Long> keyPositions = new LinkedHashMap<>();
     private final Map<Long, Long> inheritedPositions = new LinkedHashMap<>();
     private final Map<Long, Long> lastPositions = new LinkedHashMap<>();
-    private final List<Footprint.NonCommutingWrites> nonCommutingWrites = new ArrayList<>();
+    private final Set<FieldWrites> nonCommutingWrites = new HashSet<>();
     private final List<Rerun.PriorDescendant> pairableDescendants = new ArrayList<>();
     private final TreeEffects effects = new TreeEffects();
     private final Set<Long> descendantIds = new LinkedHashSet<>();
+    private final Set<Long> startedIds = new HashSet<>();
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start rootStart;
     private long maxDelayMillis;
@@ -54,7 +56,8 @@ public final class TreeFootprint {
         }
         if (start != null) {
             maxDelayMillis = Math.max(maxDelayMillis, footprint.requestId() == rootId ? 0 : start.delayMillis());
-            inheritRerun(start.request());
+            startedIds.add(footprint.requestId());
+            inheritRerun(start.request().rerun());
         }
         addPositions(writePositions, footprint.writePositions());
         if (keyPositions.size() < Footprint.MAX_KEYS) {
@@ -67,17 +70,15 @@ public final class TreeFootprint {
         pairableDescendants.addAll(footprint.pairableChildren());
         tooLarge = footprint.tooLarge()
                 || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
-        return footprint.childIds();
+        return tooLarge ? new long[0] : footprint.childIds();
     }
 
-    private void inheritRerun(RequestInfo request) {
-        Rerun rerun = request.rerun();
+    /** Only the root has one here. That of a descendant is the same, or describes only requests in the tree. */
+    private void inheritRerun(@Nullable Rerun rerun) {
         if (rerun != null) {
             addPositions(inheritedPositions, rerun.positions());
             addLastPositions(rerun.lastPositions());
-            if (request.id() == rootId) {
-                effects.inheritRerun(rerun);
-            }
+            effects.inheritRerun(rerun);
             descendantIds.addAll(rerun.descendantIds());
         }
     }
@@ -121,7 +122,7 @@ public final class TreeFootprint {
         Map<Long, Long> positions = collectPositions();
         return nonCommutingWrites.stream()
                 .anyMatch(other ->
-                        other.writes().isAfter(positions.getOrDefault(other.term(), 0L), getOriginalMillis(start)));
+                        other.isAfter(rootId, positions.getOrDefault(other.term(), 0L), getOriginalMillis(start)));
     }
 
     private static long getOriginalMillis(Footprint.Start start) {
@@ -141,7 +142,11 @@ public final class TreeFootprint {
         List<Rerun.PriorDescendant> descendants = new ArrayList<>(earlier == null ? List.of() : earlier.descendants());
         for (Rerun.PriorDescendant child : pairableDescendants) {
             descendants.add(new Rerun.PriorDescendant(
-                    child.id(), effects.findRequestSite(child.id()), child.targetDigest(), child.inputDigest()));
+                    child.id(),
+                    effects.findRequestSite(child.id()),
+                    child.targetDigest(),
+                    child.inputDigest(),
+                    startedIds.contains(child.id())));
         }
         return descendants;
     }
@@ -165,6 +170,7 @@ public final class TreeFootprint {
                 List.of(),
                 Footprint.listPositions(laterPositions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
                 listDescendants(start),
-                false);
+                false,
+                0);
     }
 }

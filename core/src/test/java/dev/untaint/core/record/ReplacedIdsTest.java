@@ -13,13 +13,13 @@ class ReplacedIdsTest {
 
     @Test
     void pairsAChildWithTheSameSiteAndInput() {
-        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, false)))
+        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, false, 0)))
                 .containsExactly(11L);
     }
 
     @Test
     void takesAChildWithAnotherInputForEachSiblingWithItsTarget() {
-        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, true)))
+        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, true, 0)))
                 .containsExactly(11L, 12L);
     }
 
@@ -30,9 +30,9 @@ class ReplacedIdsTest {
 
     private static List<Long> listReplacedIds(Rerun.ChildSite... childSites) {
         List<Rerun.PriorDescendant> descendants = List.of(
-                new Rerun.PriorDescendant(11, FIRST_SITE, 7, 1),
-                new Rerun.PriorDescendant(12, 102, 7, 2),
-                new Rerun.PriorDescendant(13, 103, 8, 1));
+                new Rerun.PriorDescendant(11, FIRST_SITE, 7, 1, true),
+                new Rerun.PriorDescendant(12, 102, 7, 2, true),
+                new Rerun.PriorDescendant(13, 103, 8, 1, true));
         var rerun = new Rerun(
                 1,
                 10,
@@ -48,7 +48,8 @@ class ReplacedIdsTest {
                 List.of(childSites),
                 List.of(),
                 descendants,
-                false);
+                false,
+                0);
         return new RequestInfo(REQUEST_ID, 20, "buyer", TraceId.NONE, rerun)
                 .createChild(CHILD_ID)
                 .listReplacedIds();

@@ -121,15 +121,22 @@ final class RerunOrderCheck {
 
     void checkWrites() {
         for (KeyOp own : opsByKey.values().stream().flatMap(List::stream).toList()) {
-            if (own.op instanceof Op.Write && own.step.request().rerun() != null) {
+            Rerun rerun = own.step.request().rerun();
+            if (own.op instanceof Op.Write && rerun != null) {
                 long ownPosition = findOriginalPosition(own).orElse(Long.MAX_VALUE);
                 listEarlierOps(own).stream()
                         .filter(other -> other.op instanceof Op.Write && conflicts(own.op, other.op))
                         .filter(other -> model.getRemovalEpoch(other.getRequestId()) > own.step.epoch())
                         .filter(other -> findOriginalPosition(other).orElse(0) > ownPosition)
+                        .filter(other -> getOriginalMillis(other) >= rerun.dueMillis())
                         .forEach(other -> report.accept(own + " lands after the later write " + other));
             }
         }
+    }
+
+    private static long getOriginalMillis(KeyOp write) {
+        Rerun rerun = write.step.request().rerun();
+        return rerun == null ? write.step.timeMillis() : rerun.originalMillis() - 1;
     }
 
     /** Returns the position at which the first original wrote the field, if one did. */

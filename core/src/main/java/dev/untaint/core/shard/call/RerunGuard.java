@@ -93,15 +93,12 @@ final class RerunGuard {
     RequestInfo createRecordedRequest(List<Op> ops) {
         List<Rerun.ChildSite> childSites = new ArrayList<>();
         for (Op op : ops) {
-            if (op instanceof Op.Send send) {
-                long site = createNextSendSite(send);
-                long inputDigest = Rerun.PriorEffect.computeDigest(send.input());
-                boolean inputChanged =
-                        rerun.listDescendants(site).stream().anyMatch(prior -> prior.inputDigest() != inputDigest);
-                childSites.add(new Rerun.ChildSite(send.childId(), site, inputChanged));
+            Rerun.ChildSite child =
+                    op instanceof Op.Send send ? rerun.describeChild(send, createNextSendSite(send)) : null;
+            if (child != null) {
+                childSites.add(child);
             }
         }
-        childSites.removeIf(child -> !rerun.emitSites().contains(child.site()));
         RequestInfo request = call.request;
         return new RequestInfo(
                 request.id(),

@@ -7,6 +7,7 @@ import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteGuards {
     private static final int MAX_BATCH_KEYS = 256;
     private static final int MAX_GUARDS = 20_000;
+    private static final int MAX_FIELDS = 2 * KeyWrites.MAX_FIELDS;
     private static final long IDLE_MILLIS = 30_000;
     private static final long RESEND_MILLIS = 250;
 
@@ -101,14 +103,33 @@ final class WriteGuards {
         if (lookup == null || lookup.lookupId() != result.lookupId()) {
             return;
         }
-        for (int index = 0; index < lookup.keys().size(); index++) {
+        for (int index = 0; index < result.writesByKey().size(); index++) {
             Guard guard = Objects.requireNonNull(guards.get(lookup.keys().get(index)));
             result.writesByKey().get(index).forEach(guard.writes::addField);
             guard.loaded = true;
         }
+        // The result may cover only the first keys.
+        lookup.keys()
+                .subList(result.writesByKey().size(), lookup.keys().size())
+                .reversed()
+                .forEach(unloadedKeys::addFirst);
         lookup = null;
         parts.admission.retryParkedCalls();
+        evictExcessFields();
         startLookup();
+    }
+
+    private void evictExcessFields() {
+        long fieldCount = guards.values().stream()
+                .mapToLong(guard -> guard.writes.getFieldCount())
+                .sum();
+        for (Iterator<Guard> eldest = guards.values().iterator(); fieldCount > MAX_FIELDS && eldest.hasNext(); ) {
+            Guard guard = eldest.next();
+            if (guard.loaded) {
+                fieldCount -= guard.writes.getFieldCount();
+                eldest.remove();
+            }
+        }
     }
 
     void onTick(long nowMillis) {
