@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.untaint</groupId>
     <artifactId>untaint-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>untaint-spring-example</artifactId>
   <description>Two Spring Boot services that embed their shards, and call each other over their own HTTP clients.</description>

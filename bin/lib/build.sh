@@ -46,6 +46,8 @@ build_runtime() {
   echo "$build_identity" >"$runtime.stamp"
   local jars=("$root"/lib/*.jar)
   if [[ -f $root/pom.xml ]]; then
+    # The jar of an earlier version would match the pattern below too.
+    rm -f "$root"/cli/target/untaint-cli-*.jar
     (cd "$root" && run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package) ||
       fail "the build failed"
     IFS=: read -ra jars <<<"$(<"$root/cli/target/runtime.classpath")"
