@@ -42,8 +42,9 @@ The simulator's first failures were the oracle's:
 - It demanded that a reader joins whenever a surviving operation's input differs between two consecutive histories. But
   if the new input is the one on which the operation really ran, its record holds the result, and the tracer rightly uses it.
 - It called a member unjustified that read a field on which an operation had run before an earlier repair, after another
-  member's write that changed nothing. Log nodes cannot evaluate that operation, so they cannot know. `HullFold` now
-  allows it. This is a small excess over rule 4, which about 1 in 1,500 simulated runs met.
+  member's write that changed nothing. Log nodes cannot evaluate that operation, so they cannot know. `HullFold` then
+  allowed it. This was a small excess over rule 4, which about 1 in 1,500 simulated runs met, until
+  [shards evaluated operations for the tracer](bugs/honest-requests-undone-after-an-operation.md).
 
 ## What it cannot see
 

@@ -220,13 +220,11 @@ final class Justification {
                 lastAffectedOp = op;
                 listener.onAffectedReader(member, fold.getWriterDepth() + 1);
             }
-            if (!shard.getKind(op).isWrite()) {
+            if (!shard.getKind(op).isWrite() || members.getRemovalEpoch(member) < epoch) {
                 continue;
             }
             int depth = isInRepair(member) ? depthOf.applyAsInt(member) : UNJUSTIFIED;
-            if (members.getRemovalEpoch(member) < epoch) {
-                fold.skipWrite(members.getRemovalEpoch(member));
-            } else if (depth == UNJUSTIFIED) {
+            if (depth == UNJUSTIFIED) {
                 fold.applyWrite(op);
             } else {
                 fold.applyOptionalWrite(op, depth);

@@ -62,7 +62,7 @@ final class ShardReplay {
     private final class Fold {
         private final int field;
         private final Value[] values = new Value[lastEpoch + 1];
-        /** Whether log nodes cannot compare history e with history e - 1, because they cannot evaluate operations. */
+        /** Whether the field has lost an operation in history e, so that every observation counts as different. */
         private final boolean[] opaque = new boolean[lastEpoch + 1];
 
         private int epoch;
@@ -161,12 +161,10 @@ final class ShardReplay {
             if (kind == OpKind.APPLY && removalEpoch <= lastEpoch) {
                 opaque[removalEpoch] = true;
             }
-            // Descending order, so that values[history - 1] is still the value before the write.
+
             for (int history = Math.min(lastEpoch, removalEpoch - 1); history >= epoch; history--) {
                 if (kind.isOverwrite()) {
                     opaque[history] = false;
-                } else if (kind == OpKind.APPLY && history > epoch && isUnknownInput(history)) {
-                    opaque[history] = true;
                 }
                 Value result = shard.execute(op, values[history], evaluator);
                 if (result != null) {
@@ -180,11 +178,6 @@ final class ShardReplay {
                         " recorded the result " + shard.getApplication(op).result();
                 violations.add(Check.HISTORY, describeOp(op) + recorded + ", expected " + values[epoch]);
             }
-        }
-
-        /** An operation's record gives its result for the value on which it really ran. */
-        private boolean isUnknownInput(int history) {
-            return !values[history].equals(values[history - 1]) && !values[history].equals(values[epoch]);
         }
 
         private String describeOp(int op) {

@@ -62,10 +62,17 @@ class ClosureRulesTest {
     void observationAfterLostOperationIsTaintedUntilOverwrite() {
         assertSecondIsTainted(() -> forge(keepMaximum("a", 3, 10)).addStep(2, "k", get("a")));
         assertSecondIsTainted(() ->
-                forge(set("a", 11)).addStep(3, "k", keepMaximum("a", 50, 50)).addStep(2, "k", get("a")));
+                forge(set("a", 99)).addStep(3, "k", keepMaximum("a", 50, 99)).addStep(2, "k", get("a")));
         assertSecondIsClean(() -> forge(keepMaximum("a", 30, 30)).addStep(2, "k", keepMaximum("a", 20, 30)));
         assertSecondIsClean(() ->
                 forge(keepMaximum("a", 30, 30)).addStep(3, "k", set("a", 1)).addStep(2, "k", get("a")));
+    }
+
+    @Test
+    void readerOfAnEqualResultOfASurvivingOperationIsNoMember() {
+        Evidence history =
+                forge(set("a", 11)).addStep(3, "k", keepMaximum("a", 50, 50)).addStep(2, "k", get("a"));
+        assertThat(history.addRepair(1).findFailedChecks()).isEmpty();
     }
 
     @Test
@@ -135,14 +142,14 @@ class ClosureRulesTest {
     }
 
     @Test
-    void operationOnValueThatEarlierRepairChangedMayTaintReader() {
+    void operationOnValueThatEarlierRepairChangedDoesNotTaintReader() {
         Supplier<Evidence> history = () -> forge(set("a", 99))
                 .addStep(5, "forger-2", "k", new Op.Add("a", 0))
                 .addStep(3, "k", keepMaximum("a", 20, 99))
                 .addRepair(1)
                 .addStep(6, "k", get("a"));
         assertThat(history.get().addRepair(5).findFailedChecks()).isEmpty();
-        assertThat(history.get().addRepair(5, 6).findFailedChecks()).isEmpty();
+        assertThat(history.get().addRepair(5, 6).findFailedChecks()).containsExactly(Check.JUSTIFIED);
     }
 
     @Test

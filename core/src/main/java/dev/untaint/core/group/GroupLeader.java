@@ -152,6 +152,8 @@ final class GroupLeader {
             case StreamMessage.Follow follow -> failover.onFollow(session, follow);
             case StreamMessage.CheckReceipt _ -> {}
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
+            case StreamMessage.Evaluated response ->
+                term.tracerDrivers.forEach(driver -> driver.evaluations.onResponse(shardId, response));
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
             case StreamMessage.KeysDrained drained -> copySource.onKeysDrained(shardId, drained);
             case StreamMessage.PolicyRequest request -> policy.onRequest(shardId, request);

@@ -92,7 +92,8 @@ final class TraceRun {
                 setup.retainedFromMillis(),
                 term.node.maxClosureSize(),
                 false,
-                setup.scope());
+                setup.scope(),
+                setup.scope() == null); // A containment must not wait for a shard, and may hold too much.
         driver = new TracerDriver(term, job, output -> {
             members.addAll(output.added());
             for (MemberBatch batch : output.added()) {
@@ -349,6 +350,11 @@ final class TraceRun {
                         || (attempt == null && session.mayHaveFailedBefore(abortMillis))) {
                     waitingFor.add(session.describe());
                 }
+            }
+        }
+        for (ShardSession session : sessions) {
+            if (driver.evaluations.isPending(session.getId()) && !waitingFor.contains(session.describe())) {
+                waitingFor.add(session.describe());
             }
         }
         boolean settled = started

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TracerDriver {
 
+    final EvaluationRequests evaluations;
+
     private final GroupTerm term;
     private final MemoryBudget.Reservation memory;
     private final int epoch;
@@ -53,6 +55,7 @@ final class TracerDriver {
     /** {@code onOutput} must arrange for the next call. */
     TracerDriver(GroupTerm term, TraceJob job, Consumer<TraceOutput> onOutput) {
         this.term = term;
+        evaluations = new EvaluationRequests(term);
         this.epoch = job.epoch();
         this.onOutput = onOutput;
         memory = term.node.tracerBudget().createReservation();
@@ -172,7 +175,8 @@ final class TracerDriver {
         lastSessions = sessions;
         lastClosureFinal = closureFinal;
         Tracer activeTracer = tracer;
-        if (running || activeTracer == null || isPausing(share)) {
+        evaluations.sendDueRequests();
+        if (running || activeTracer == null || evaluations.isPending() || isPausing(share)) {
             return;
         }
         boolean tracing = !isIdle();
@@ -246,6 +250,8 @@ final class TracerDriver {
         }
         if (!result.refusal().isEmpty()) {
             releaseMemory();
+        } else if (tracer != null) {
+            evaluations.startRequests(tracer.listEvaluations());
         }
         result.chunks()
                 .forEach(chunk ->

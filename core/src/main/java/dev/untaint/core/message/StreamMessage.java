@@ -10,6 +10,7 @@ import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
@@ -328,4 +329,12 @@ public sealed interface StreamMessage extends ShardMessage {
 
     @Tag(29)
     record KeyWritesResult(long lookupId, List<List<FieldWrites>> writesByKey) implements PolicyReply {}
+
+    /** Asks for the results of service-defined operations, which a trace needs. It is repeated until it is answered. */
+    @Tag(13)
+    record Evaluate(Stamp id, List<Evaluation> evaluations) implements FromGroup {}
+
+    /** {@code results} are those of a prefix of the evaluations. */
+    @Tag(18)
+    record Evaluated(Stamp id, List<Evaluation.Result> results) implements FromShard {}
 }

@@ -7,6 +7,7 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One change to what a shard must do when a repair commits. A shard applies the items of a feed in order. */
 public sealed interface FeedItem {
@@ -60,5 +61,22 @@ public sealed interface FeedItem {
         }
     }
 
-    record OperationCall(String operation, Value argument) {}
+    /** A service-defined operation, or an add that follows one. */
+    record OperationCall(String operation, Value argument) {
+        /** No service can give an operation this name. */
+        private static final String ADD = "";
+
+        public static OperationCall createAdd(long delta) {
+            return new OperationCall(ADD, new Value.Int(delta));
+        }
+
+        public boolean isAdd() {
+            return operation.equals(ADD);
+        }
+
+        /** Requires {@link #isAdd}. Returns null if the add does not apply to {@code current}. */
+        public @Nullable Value applyAdd(Value current) {
+            return argument instanceof Value.Int(long delta) ? current.add(delta) : null;
+        }
+    }
 }

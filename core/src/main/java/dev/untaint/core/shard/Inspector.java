@@ -1,6 +1,7 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.InspectionMessage.CleanValue;
 import dev.untaint.core.message.InspectionMessage.Counters;
 import dev.untaint.core.message.InspectionMessage.EffectPreview;
@@ -9,6 +10,7 @@ import dev.untaint.core.message.InspectionMessage.Inspect;
 import dev.untaint.core.message.InspectionMessage.Inspected;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.shard.key.KeyState;
@@ -17,14 +19,16 @@ import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.StepException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Answers the admin API's questions that need the service's code or the shard's state. It changes nothing and takes no
+ * Answers the log nodes' questions that need the service's code or the shard's state. It changes nothing and takes no
  * key lock: keys are read from the store in the background, so they may lag the newest writes. A shard that is not
  * serving, or has too many questions in progress, stays silent.
  */
@@ -36,6 +40,7 @@ final class Inspector {
 
     private final Session session;
     private final ShardContext context;
+    private final Set<Stamp> evaluationIds = new HashSet<>();
     private int activeCount;
 
     /** The end of the stream at the last flush. No key is evaluated on a store that lacks it. */
@@ -67,6 +72,21 @@ final class Inspector {
                     answer);
         } else {
             answer.run();
+        }
+    }
+
+    /** Operations are pure, so the shard need not be serving. A repetition of a request in progress is ignored. */
+    void onEvaluate(StreamMessage.Evaluate request) {
+        if (evaluationIds.size() < MAX_ACTIVE_INSPECTIONS && evaluationIds.add(request.id())) {
+            session.submit(
+                    () -> CleanValues.evaluateAll(context.code, request.evaluations()),
+                    results -> {
+                        evaluationIds.remove(request.id());
+                        context.group.send(new StreamMessage.Evaluated(request.id(), results));
+                    },
+                    error -> {
+                        throw error;
+                    });
         }
     }
 

@@ -442,6 +442,7 @@ public final class Shard {
             case StreamMessage.PolicyReply reply when phase != Phase.RELEASING -> session.calls.policy.onMessage(reply);
             case StreamMessage.GroupStopped(String reason)
             when phase == Phase.OPENING || phase == Phase.STANDBY || receipts.isChecking() -> onGroupStopped(reason);
+            case StreamMessage.Evaluate request -> session.inspector.onEvaluate(request);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
             case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);

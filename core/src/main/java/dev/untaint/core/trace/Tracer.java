@@ -20,6 +20,7 @@ import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.feed.Feeds;
 import dev.untaint.core.trace.field.Partition;
 import dev.untaint.core.trace.field.Partitions;
+import dev.untaint.core.trace.field.PendingEvaluation;
 import dev.untaint.core.trace.member.MarkedSearch;
 import dev.untaint.core.trace.member.MemberLoader;
 import dev.untaint.core.trace.member.TailScan;
@@ -126,7 +127,10 @@ public final class Tracer {
             context.endOffset = input.endOffset();
         }
         long work = 0;
-        while (work < (long) WORK_PER_THREAD * workers.getParallelism() && refusal.isEmpty() && !isIdle(input)) {
+        while (work < (long) WORK_PER_THREAD * workers.getParallelism()
+                && refusal.isEmpty()
+                && !isIdle(input)
+                && listEvaluations().isEmpty()) {
             long phaseWork = runPhase(input.endOffset());
             work += phaseWork;
             workers.enterPhase(TracePhase.MANAGE_MEMORY);
@@ -157,6 +161,11 @@ public final class Tracer {
     /** Only between calls of {@link #advance}. */
     public boolean isMember(long requestId) {
         return context.members.contains(requestId);
+    }
+
+    /** Returns what shards must evaluate before the trace can go on. Only between calls of {@link #advance}. */
+    public List<PendingEvaluation> listEvaluations() {
+        return partitions.listEvaluations();
     }
 
     /** Returns the size of the spill file of the tracer's collections. */

@@ -88,6 +88,7 @@ final class FakeGroup {
             case StreamMessage.ShardStatus status -> statuses.add(status);
             case StreamMessage.PolicyRequest request ->
                 throw new IllegalStateException("no policy explains " + request);
+            case StreamMessage.Evaluated _ -> {}
             case StreamMessage.Lookup lookup -> {
                 lookups.add(lookup);
                 if (answersLookups) {

@@ -13,6 +13,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Selector;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Executes steps and compensations as shards do, and appends their records. By default, each service has one shard. */
 final class TestCluster {
@@ -69,9 +71,29 @@ final class TestCluster {
     static Value evaluate(FeedItem.Compensation compensation) {
         Value value = compensation.base();
         for (FeedItem.OperationCall call : compensation.operations()) {
-            value = evaluateOperation(value, call.argument());
+            value = evaluateCall(value, call);
+            assertThat(value).as("the result of an add").isNotNull();
         }
         return value;
+    }
+
+    /** Returns at most {@code maxCount} values. */
+    static Evaluation.Result evaluate(Evaluation evaluation, int maxCount) {
+        List<Value> values = new ArrayList<>();
+        Value value = evaluation.base();
+        for (int index = 0;
+                index < evaluation.operations().size() && value != null && values.size() < maxCount;
+                index++) {
+            value = evaluateCall(value, evaluation.operations().get(index));
+            if (value != null && index >= evaluation.firstResultIndex()) {
+                values.add(value);
+            }
+        }
+        return new Evaluation.Result(values);
+    }
+
+    private static @Nullable Value evaluateCall(Value current, FeedItem.OperationCall call) {
+        return call.isAdd() ? call.applyAdd(current) : evaluateOperation(current, call.argument());
     }
 
     long createId() {

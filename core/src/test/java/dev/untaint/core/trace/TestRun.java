@@ -18,6 +18,7 @@ import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.trace.closure.TraceJob;
 import dev.untaint.core.trace.closure.TraceOutput;
+import dev.untaint.core.trace.field.PendingEvaluation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +37,7 @@ final class TestRun {
     boolean evictsEvents;
 
     boolean dropsCaches;
+    int evaluationCount;
 
     private final TestCluster cluster;
     private final Selector selector;
@@ -66,6 +68,10 @@ final class TestRun {
         void advance(List<MemberBatch> batches, List<Integer> readyFeeds) {
             output = tracer.advance(
                     new TraceInput(endOffset, repairEndOffset, batches, List.copyOf(restartedFeeds), readyFeeds));
+            for (PendingEvaluation pending : tracer.listEvaluations()) {
+                pending.setResult(
+                        TestCluster.evaluate(pending.evaluation, ++evaluationCount % 3 == 0 ? 2 : Integer.MAX_VALUE));
+            }
             if (evictsEvents) {
                 tracer.partitions.evictEvents();
             }
@@ -116,7 +122,8 @@ final class TestRun {
         TestRun run = new TestRun(cluster, selector, cluster.closures.size() + 1);
         for (int group = 0; group < cluster.histories.size(); group++) {
             List<Closure> earlier = cluster.getClosures(group, run.epoch - 1);
-            TraceJob job = new TraceJob(selector, run.epoch, earlier, coveredFromMillis, maxMembers, false);
+            TraceJob job = new TraceJob(
+                    selector, run.epoch, earlier, coveredFromMillis, coveredFromMillis, maxMembers, false, null, true);
             run.groups.add(run.new Group(group, job, background, budget));
         }
         return run;

@@ -146,6 +146,53 @@ class TracerTest {
     }
 
     @Test
+    void addsAfterASurvivingOperationAreKept() {
+        runUser(step -> step.set("field", 1));
+        RequestInfo attack = runAttack(step -> step.add("field", 1));
+        runUser(step -> step.add("field", 2).apply("field", 0).add("field", 10));
+        IntStream.range(0, 500).forEach(_ -> runUser(step -> step.add("field", 1)));
+        TestRun run = TestRun.traceAttacker(cluster);
+        assertThat(run.getMemberIds()).containsExactly(attack.id());
+        assertThat(run.findCleanValue(0, "key", "field")).isEqualTo(new Value.Int(514));
+    }
+
+    @Test
+    void onlyReadersOfADifferentResultOfAnOperationJoin() {
+        runUser(step -> step.set("equal", 1).set("different", 1));
+        RequestInfo attack = runAttack(step -> step.set("equal", 6).set("different", 2));
+        // More operations than one request has.
+        IntStream.range(0, 10_000).forEach(_ -> runUser(step -> step.apply("equal", 1)));
+        runUser(step -> step.get("equal"));
+        runUser(step -> step.apply("equal", 2).get("equal"));
+        runUser(step -> step.apply("different", 0).atLeast("different", 1));
+        RequestInfo reader = runUser(step -> step.get("different"));
+        runUser(step -> step.set("different", 0));
+        runUser(StepBuilder::getAll);
+        TestRun run = TestRun.traceAttacker(cluster);
+        assertThat(run.getMemberIds()).containsExactly(attack.id(), reader.id());
+        assertThat(run.evaluationCount).isLessThan(20);
+    }
+
+    @Test
+    void addsStayBehindAnOperationThatAnEarlierRepairKept() {
+        runUser(step -> step.set("field", 1));
+        RequestInfo first = runAttack(step -> step.add("field", 1));
+        RequestInfo second = runUser(step -> step.add("field", 0));
+        RequestInfo third = runUser(step -> step.add("field", 0));
+        runUser(step -> step.apply("field", 0));
+        runUser(step -> step.add("field", 1));
+        for (RequestInfo request : List.of(first, second, third)) {
+            var selector = new Selector(null, 0, Long.MAX_VALUE, new long[] {request.id()}, null);
+            TestRun run =
+                    TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
+            assertThat(run.getMemberIds()).containsExactly(request.id());
+            cluster.commit(run);
+            cluster.compensateKeys(Integer.MAX_VALUE);
+        }
+        OracleCheck.assertVerified(cluster);
+    }
+
+    @Test
     void restartedFeedOmitsResolvedEffects() {
         LongArrayList effectIds = new LongArrayList();
         RequestInfo attack = runAttack(step -> effectIds.addAll(LongArrayList.of(step.emit(), step.emit())));

@@ -31,6 +31,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -143,7 +144,9 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
         for (FeedItem.Compensation compensation : key.compensations()) {
             Value value = compensation.base();
             for (FeedItem.OperationCall call : compensation.operations()) {
-                value = ServiceOperation.valueOf(call.operation()).apply(value, call.argument());
+                value = call.isAdd()
+                        ? Objects.requireNonNull(call.applyAdd(value))
+                        : ServiceOperation.valueOf(call.operation()).apply(value, call.argument());
             }
             values.add(new InspectionMessage.CleanValue(value));
         }

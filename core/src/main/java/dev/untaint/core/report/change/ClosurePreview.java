@@ -268,16 +268,15 @@ public final class ClosurePreview {
             }
             shardId = record.lastShardId;
             version = record.lastWritePosition > 0 ? record.lastWritePosition : version;
-            for (int index = 0; index < record.size(); index++) {
-                if (record.isSurvivingOperation(index)) {
-                    operations.add(record.getOperationCall(index));
-                    long byteCount = (long) OBJECT_BYTES
-                            + EventBlock.getValueBytes(operations.getLast().argument());
+            if (after.isSymbolic()) {
+                record.visitSurvivingUpdates(after.getPendingWrites().start(), (_, call) -> {
+                    operations.add(call);
+                    long byteCount = (long) OBJECT_BYTES + EventBlock.getValueBytes(call.argument());
                     operationBytes += byteCount;
                     key.addBytes(byteCount);
-                }
-            }
-            if (!after.isSymbolic()) {
+                    return true;
+                });
+            } else {
                 operations.clear();
                 key.addBytes(-operationBytes);
                 operationBytes = 0;

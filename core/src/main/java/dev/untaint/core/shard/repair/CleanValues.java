@@ -1,16 +1,24 @@
 package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.ServiceCode;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Evaluates compensations, and finds those that a shard could not apply. Any thread may call it. */
 public final class CleanValues {
     /** A step must be able to replace the value, and its record then holds it. */
     static final int MAX_EVALUATED_BYTES = Limits.MAX_STEP_BYTES - (2 << 20);
+
+    /** The values of one evaluation, and those of one response, end after this many bytes. */
+    private static final int MAX_RESULT_BYTES = 256 << 10;
+
+    private static final int MAX_RESPONSE_BYTES = 1 << 20;
+    private static final int VALUE_OVERHEAD_BYTES = 16;
 
     /** A compensation cannot be applied. */
     public static final class EvaluationException extends Exception {
@@ -35,25 +43,7 @@ public final class CleanValues {
     public static Compensation evaluate(ServiceCode code, Compensation compensation) throws EvaluationException {
         Value value = compensation.base();
         for (OperationCall call : compensation.operations()) {
-            if (!code.hasOperation(call.operation())) {
-                throw new EvaluationException(
-                        compensation, "needs operation " + call.operation() + ", which the service lacks", true);
-            }
-            try {
-                value = code.reapplyOperation(call.operation(), value, call.argument());
-            } catch (RuntimeException | Error error) {
-                throw new EvaluationException(
-                        compensation,
-                        "needs operation " + call.operation() + ", which failed: " + describeError(error),
-                        false);
-            }
-            if (Compensation.getContentBytes(value) > MAX_EVALUATED_BYTES) {
-                throw new EvaluationException(
-                        compensation,
-                        "gets a clean value of more than the limit of " + MAX_EVALUATED_BYTES + " bytes from operation "
-                                + call.operation(),
-                        false);
-            }
+            value = applyCall(code, compensation, value, call);
         }
         Compensation result = new Compensation(
                 compensation.key(),
@@ -67,6 +57,73 @@ public final class CleanValues {
                     compensation,
                     "has " + result.getChangeBytes() + " bytes in its present and its clean value; the limit is "
                             + Compensation.MAX_CHANGE_BYTES,
+                    false);
+        }
+        return result;
+    }
+
+    /** Returns the results of a prefix of {@code evaluations}, which is not empty. */
+    public static List<Evaluation.Result> evaluateAll(ServiceCode code, List<Evaluation> evaluations) {
+        List<Evaluation.Result> results = new ArrayList<>();
+        long byteCount = 0;
+        for (int index = 0; index < evaluations.size() && byteCount < MAX_RESPONSE_BYTES; index++) {
+            List<Value> values = listValues(code, evaluations.get(index));
+            results.add(new Evaluation.Result(values));
+            byteCount += values.stream().mapToLong(CleanValues::getResultBytes).sum();
+        }
+        return results;
+    }
+
+    private static List<Value> listValues(ServiceCode code, Evaluation evaluation) {
+        var subject = new Compensation("", "", 0, evaluation.base(), List.of());
+        List<Value> values = new ArrayList<>();
+        Value value = evaluation.base();
+        long byteCount = 0;
+        for (int index = 0; index < evaluation.operations().size() && byteCount < MAX_RESULT_BYTES; index++) {
+            try {
+                value = applyCall(code, subject, value, evaluation.operations().get(index));
+            } catch (EvaluationException _) {
+                break; // If the compensation needs the operation too, staging reports the error.
+            }
+            if (index >= evaluation.firstResultIndex()) {
+                values.add(value);
+                byteCount += getResultBytes(value);
+            }
+        }
+        return values;
+    }
+
+    private static long getResultBytes(Value value) {
+        return (long) VALUE_OVERHEAD_BYTES + Compensation.getContentBytes(value);
+    }
+
+    private static Value applyCall(ServiceCode code, Compensation compensation, Value value, OperationCall call)
+            throws EvaluationException {
+        Value result;
+        if (call.isAdd()) {
+            result = call.applyAdd(value);
+            if (result == null) {
+                throw new EvaluationException(compensation, "has an add that does not apply to its clean value", false);
+            }
+            return result;
+        }
+        if (!code.hasOperation(call.operation())) {
+            throw new EvaluationException(
+                    compensation, "needs operation " + call.operation() + ", which the service lacks", true);
+        }
+        try {
+            result = code.reapplyOperation(call.operation(), value, call.argument());
+        } catch (RuntimeException | Error error) {
+            throw new EvaluationException(
+                    compensation,
+                    "needs operation " + call.operation() + ", which failed: " + describeError(error),
+                    false);
+        }
+        if (Compensation.getContentBytes(result) > MAX_EVALUATED_BYTES) {
+            throw new EvaluationException(
+                    compensation,
+                    "gets a clean value of more than the limit of " + MAX_EVALUATED_BYTES + " bytes from operation "
+                            + call.operation(),
                     false);
         }
         return result;

@@ -7,6 +7,7 @@ import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +79,8 @@ public record RecoveredState(
                 return;
             }
             store.write(deletions, store.getAppliedPosition());
-            startKey = deletions.getLast().key();
+            byte[] lastKey = deletions.getLast().key();
+            startKey = Arrays.copyOf(lastKey, lastKey.length + 1); // The least key after it.
         }
     }
 }

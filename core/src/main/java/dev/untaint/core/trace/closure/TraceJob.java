@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param retainedFromMillis the time from which all groups were told to keep their records
  * @param frozen the closure is final and arrives as input, so the tracer computes its compensations and effects only
  * @param scope present for a run of containments; it then decides which requests are marked
+ * @param evaluatesOperations the caller has shards evaluate symbolic values; else each observation of one differs
  */
 public record TraceJob(
         Selector selector,
@@ -25,9 +26,10 @@ public record TraceJob(
         long retainedFromMillis,
         long maxMembers,
         boolean frozen,
-        @Nullable ContainmentScope scope) {
+        @Nullable ContainmentScope scope,
+        boolean evaluatesOperations) {
 
-    /** Creates a job for groups that all have the same {@code coveredFromMillis}. */
+    /** Creates a job for groups that all have the same {@code coveredFromMillis}, without evaluations. */
     public TraceJob(
             Selector selector,
             int epoch,
@@ -35,7 +37,7 @@ public record TraceJob(
             long coveredFromMillis,
             long maxMembers,
             boolean frozen) {
-        this(selector, epoch, earlierClosures, coveredFromMillis, coveredFromMillis, maxMembers, frozen, null);
+        this(selector, epoch, earlierClosures, coveredFromMillis, coveredFromMillis, maxMembers, frozen, null, false);
     }
 
     public boolean marks(RequestInfo request) {

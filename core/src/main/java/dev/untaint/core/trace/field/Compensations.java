@@ -14,6 +14,7 @@ import dev.untaint.core.trace.collection.RowQueue;
 import dev.untaint.core.trace.field.FieldTable.Column;
 import dev.untaint.core.trace.fold.Counter;
 import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.fold.WritePosition;
 import dev.untaint.core.trace.read.FieldName;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ public final class Compensations {
             timeline.sentEndOffset = 0;
             List<FeedItem.OperationCall> operations = new ArrayList<>();
             if (state.isSymbolic()) {
-                timeline.collectOperations(state.getSymbolicOffset(), Long.MAX_VALUE, operations);
+                timeline.collectOperations(state.getPendingWrites().start(), Long.MAX_VALUE, operations);
             }
             changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, realBytes);
         }
@@ -243,10 +244,11 @@ public final class Compensations {
 
     private void writeOperations(int row, Timeline timeline, ChunkWriter chunk) {
         FoldState state = timeline.getResumeState();
-        boolean extendsFeed = hasFlag(row, SENT) && state.getSymbolicOffset() < timeline.sentEndOffset;
+        WritePosition start = state.getPendingWrites().start();
+        boolean extendsFeed = hasFlag(row, SENT) && start.offset() < timeline.sentEndOffset;
         List<FeedItem.OperationCall> operations = new ArrayList<>();
         timeline.sentEndOffset = timeline.collectOperations(
-                extendsFeed ? timeline.sentEndOffset : state.getSymbolicOffset(),
+                extendsFeed ? WritePosition.ofStep(timeline.sentEndOffset) : start,
                 chunk.getRemainingBytes(),
                 operations);
         String key = timeline.name.getKey();

@@ -10,6 +10,8 @@ import dev.untaint.core.trace.read.FieldName;
 import dev.untaint.core.trace.read.KeyScans;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds timelines, and accepts the requests that observe a difference as members. A fold is suspended at an observation
@@ -46,6 +48,12 @@ public final class Fold {
     private long maxWork;
     private boolean needsParallelLoad;
     private int keyRow;
+
+    /** The first state of the current fold whose value an observation needs, and no shard has evaluated. */
+    private @Nullable FoldState unevaluated;
+
+    private @Nullable EvaluatedValues evaluatedValues;
+    private final Consumer<FoldState> evaluator = this::evaluateState;
 
     Fold(TraceContext context) {
         this.context = context;
@@ -95,12 +103,14 @@ public final class Fold {
         keyRow = timelineKeyRow;
         scanHorizonOffset = acceptsAllScans && horizonOffset != NO_HORIZON ? Long.MAX_VALUE : horizonOffset;
         needsParallelLoad = false;
+        unevaluated = null;
         int pageCount = 0;
         addWork(1);
         while (true) {
             long offset = timeline.getResumeOffset();
             FoldState state = timeline.getResumeState();
             if (offset >= context.endOffset || (offset > lastTaintOffset && !state.isTainted())) {
+                timeline.evaluatedValues = null;
                 return COMPLETE;
             }
             if (stopsAtHorizon && offset > horizonOffset) {
@@ -129,12 +139,37 @@ public final class Fold {
                     timeline.discardBlock(timeline.resumeIndex);
                     continue;
                 }
+                evaluatedValues = timeline.evaluatedValues;
+                if (evaluatedValues != null) {
+                    evaluatedValues.storeResult();
+                }
                 long suspendedOffset = foldBlock(timeline.name, block, state);
+                evaluatedValues = null;
                 if (suspendedOffset != COMPLETE) {
                     return suspendedOffset;
                 }
+                timeline.evaluatedValues = null;
             }
             timeline.resumeIndex++;
+        }
+    }
+
+    /** Returns the evaluation for which the last fold, that of {@code timeline}, was suspended, or null. */
+    @Nullable PendingEvaluation requestEvaluation(Timeline timeline) {
+        if (unevaluated == null) {
+            return null;
+        }
+        if (timeline.evaluatedValues == null) {
+            timeline.evaluatedValues = new EvaluatedValues();
+        }
+        PendingEvaluation request = timeline.evaluatedValues.createRequest(timeline, unevaluated);
+        addWork(request.byteCount / BYTES_PER_UNIT);
+        return request;
+    }
+
+    private void evaluateState(FoldState state) {
+        if (context.job.evaluatesOperations() && (evaluatedValues == null || !evaluatedValues.tryEvaluate(state))) {
+            unevaluated = state.copy();
         }
     }
 
@@ -177,6 +212,9 @@ public final class Fold {
                 return offset;
             }
             block.applyStep(start, end, state);
+            if (evaluatedValues != null && state.needsEvaluation()) {
+                evaluatedValues.tryEvaluate(state); // The next request then starts here.
+            }
             gapOffset = offset + 1;
         }
         long suspendedOffset = checkScans(name, gapOffset, block.toOffset, state);
@@ -191,11 +229,14 @@ public final class Fold {
         long requestId = block.getRequestId(start);
         if (!acceptedIds.isEmpty() && acceptedIds.contains(requestId)) {
             block.removeStep(start);
-        } else if (state.isTainted() && !context.job.frozen() && block.observesDifference(start, end, state)) {
+        } else if (state.isTainted()
+                && !context.job.frozen()
+                && block.observesDifference(start, end, state, evaluator)) {
             if (!context.members.contains(requestId)
-                    && !accept(requestId, block.getOffset(start) <= horizonOffset, state)) {
+                    && (unevaluated != null || !accept(requestId, block.getOffset(start) <= horizonOffset, state))) {
                 return false;
             }
+            unevaluated = null;
             block.removeStep(start);
         }
         return true;
@@ -203,16 +244,22 @@ public final class Fold {
 
     /** Checks the get_alls of the steps between two events of the field. */
     private long checkScans(FieldName name, long fromOffset, long toOffset, FoldState state) {
-        if (context.job.frozen() || !state.isDirty()) {
+        if (context.job.frozen() || !state.changesGet()) {
             return COMPLETE;
         }
         for (long offset; (offset = keyScans.findNext(keyRow, name, fromOffset)) < toOffset; ) {
             long requestId = keyScans.readSurvivor(name, offset);
             addWork(2);
-            if (requestId != Ids.NONE
-                    && !acceptedIds.contains(requestId)
-                    && !accept(requestId, offset <= scanHorizonOffset, state)) {
-                return offset;
+            if (requestId != Ids.NONE && !acceptedIds.contains(requestId)) {
+                if (state.needsEvaluation()) {
+                    evaluateState(state);
+                }
+                if (!state.changesGet()) {
+                    return COMPLETE;
+                }
+                if (unevaluated != null || !accept(requestId, offset <= scanHorizonOffset, state)) {
+                    return offset;
+                }
             }
             keyScans.removeLast();
         }

@@ -42,6 +42,12 @@ public final class Partition implements MemberWrites.Visitor {
     /** Retained timelines that the last phase suspended before a large gap. */
     final List<Timeline> unloadedTimelines = new ArrayList<>();
 
+    /** What suspended folds wait for. No phase starts until all have results. */
+    final List<PendingEvaluation> evaluations = new ArrayList<>();
+
+    /** The rows and offsets of those folds. They are queued when the phase ends, so that it does not repeat them. */
+    private final Int2LongLinkedOpenHashMap evaluatingRows = new Int2LongLinkedOpenHashMap(2);
+
     private final TraceContext context;
     private final FieldQueue queue;
     private final FoldStarts foldStarts;
@@ -96,7 +102,7 @@ public final class Partition implements MemberWrites.Visitor {
                 queue.add(row, table.get(row, Column.START_OFFSET));
             }
         }
-        fold.loader.reader.clearCache();
+        finishPhase();
         fold.addWork(stepCount);
     }
 
@@ -144,6 +150,7 @@ public final class Partition implements MemberWrites.Visitor {
             foldField(queue.removeFirst());
         }
         while (!uncheckedScans.isEmpty()
+                && evaluatingRows.isEmpty()
                 && uncheckedScans.get(uncheckedScans.firstIntKey()) <= horizonOffset
                 && fold.hasBudget()) {
             int keyRow = uncheckedScans.firstIntKey();
@@ -151,6 +158,12 @@ public final class Partition implements MemberWrites.Visitor {
                 uncheckedScans.remove(keyRow);
             }
         }
+        finishPhase();
+    }
+
+    private void finishPhase() {
+        evaluatingRows.int2LongEntrySet().fastForEach(entry -> queue.add(entry.getIntKey(), entry.getLongValue()));
+        evaluatingRows.clear();
         fold.loader.reader.clearCache();
     }
 
@@ -244,16 +257,25 @@ public final class Partition implements MemberWrites.Visitor {
                 table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
                 isRetained);
         boolean awaitsNextWindow = suspendedOffset != Fold.COMPLETE && largeRecords.isWindowFull();
-        if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow)) {
+        PendingEvaluation evaluation = fold.requestEvaluation(timeline);
+        if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow || evaluation != null)) {
             timelines.put(row, timeline);
             isRetained = true;
         }
-        timeline.isLoading =
-                suspendedOffset != Fold.COMPLETE && (awaitsNextWindow || fold.needsParallelLoad() || !fold.hasBudget());
+        timeline.isLoading = suspendedOffset != Fold.COMPLETE
+                && (awaitsNextWindow
+                        || timeline.evaluatedValues != null
+                        || fold.needsParallelLoad()
+                        || !fold.hasBudget());
         timelineBytes += isRetained ? timeline.getAllocatedBytes() : 0;
         if (suspendedOffset == Fold.COMPLETE) {
             compensations.update(row, timeline, isRetained);
             return true;
+        }
+        if (evaluation != null) {
+            evaluations.add(evaluation);
+            evaluatingRows.put(row, suspendedOffset);
+            return false;
         }
         queue.add(row, suspendedOffset);
         if (fold.needsParallelLoad()) {

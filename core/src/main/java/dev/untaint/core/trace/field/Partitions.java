@@ -43,6 +43,7 @@ public final class Partitions {
     private final @Nullable Partition[] partitionsByIndex = new Partition[COUNT];
     private final List<Partition> partitions = new ArrayList<>();
     private final List<EventLoader> loaders = new ArrayList<>();
+    private final List<PendingEvaluation> evaluations = new ArrayList<>();
     private final long budgetBytes;
     private long window;
     private long lastSweepWork;
@@ -139,6 +140,12 @@ public final class Partitions {
         return lastSweepWork;
     }
 
+    /** Returns the evaluations that have no result yet. */
+    public List<PendingEvaluation> listEvaluations() {
+        evaluations.removeIf(evaluation -> evaluation.findResult() != null);
+        return List.copyOf(evaluations);
+    }
+
     public boolean hasOutdatedBases() {
         return !context.job.earlierClosures().isEmpty()
                 && partitions.stream().anyMatch(partition -> partition.bases.hasWork());
@@ -216,6 +223,8 @@ public final class Partitions {
             work += partition.fold.getWork();
             unloadedCount += partition.unloadedTimelines.size() + partition.counters.unloaded.size();
             context.members.addFound(partition.fold.candidates);
+            evaluations.addAll(partition.evaluations);
+            partition.evaluations.clear();
         }
         workers.enterPhase(TracePhase.LOAD_HOT_FIELDS);
         for (Partition partition : active) {

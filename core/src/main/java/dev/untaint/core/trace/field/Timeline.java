@@ -5,12 +5,14 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.trace.closure.EarlierClosures;
 import dev.untaint.core.trace.fold.EventBlock;
 import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.fold.WritePosition;
 import dev.untaint.core.trace.read.EventLoader;
 import dev.untaint.core.trace.read.FieldName;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loaded history of one field from its first tainted write, as blocks in offset order. Gaps between blocks are
@@ -28,6 +30,9 @@ final class Timeline {
 
     /** The last fold used up its phase. If the timeline were dropped, the next fold might get no further. */
     boolean isLoading;
+
+    /** Present while the fold of a block has needed evaluations, and is not complete. */
+    @Nullable EvaluatedValues evaluatedValues;
 
     private final EarlierClosures earlierClosures;
     private long startOffset;
@@ -106,7 +111,7 @@ final class Timeline {
     }
 
     long getAllocatedBytes() {
-        return allocatedBytes;
+        return allocatedBytes + (evaluatedValues == null ? 0 : evaluatedValues.getAllocatedBytes());
     }
 
     /**
@@ -151,7 +156,7 @@ final class Timeline {
         recordCount += loadedRecordCount;
     }
 
-    /** Returns the shard of the last record. Like the methods that follow, it requires a complete fold. */
+    /** Returns the shard of the last record that is loaded. */
     int getShardId() {
         int index = blocks.size() - 1;
         while (blocks.get(index).lastShardId == EventBlock.NO_SHARD) {
@@ -160,7 +165,7 @@ final class Timeline {
         return blocks.get(index).lastShardId;
     }
 
-    /** Returns the position of the last write or compensation, or 0 if the field is absent. */
+    /** Returns the position of the last write or compensation, or 0 if the field is absent. The fold is complete. */
     long getVersion() {
         int index = blocks.size() - 1;
         while (blocks.get(index).lastWritePosition == 0) {
@@ -170,27 +175,31 @@ final class Timeline {
     }
 
     /**
-     * Adds the surviving operations from {@code fromOffset}, in whole steps, until they have about {@code maxBytes}.
+     * Adds the surviving adds and operations from {@code from}, in whole steps, until they have about {@code maxBytes}.
      *
      * @return the offset at which to continue, which is the resume offset if none is left
      */
-    long collectOperations(long fromOffset, long maxBytes, List<FeedItem.OperationCall> operations) {
-        long byteCount = 0;
-        long lastOffset = -1;
-        for (int blockIndex = findBlock(fromOffset); blockIndex < blocks.size(); blockIndex++) {
-            EventBlock block = blocks.get(blockIndex);
-            for (int index = block.findIndex(fromOffset); index < block.size(); index++) {
-                if (block.isSurvivingOperation(index)) {
-                    if (byteCount >= maxBytes && block.getOffset(index) != lastOffset) {
-                        return block.getOffset(index);
-                    }
-                    lastOffset = block.getOffset(index);
-                    operations.add(block.getOperationCall(index));
-                    byteCount += EventBlock.getValueBytes(operations.getLast().argument());
-                }
+    long collectOperations(WritePosition from, long maxBytes, List<FeedItem.OperationCall> operations) {
+        long[] byteCount = {0};
+        long[] nextOffset = {getResumeOffset()};
+        visitSurvivingUpdates(from, blocks.size(), (position, call) -> {
+            if (byteCount[0] >= maxBytes && position.ordinal() == 0) {
+                nextOffset[0] = position.offset();
+                return false;
             }
+            operations.add(call);
+            byteCount[0] += EventBlock.getValueBytes(call.argument());
+            return true;
+        });
+        return nextOffset[0];
+    }
+
+    /** Applies {@link EventBlock#visitSurvivingUpdates} to the blocks before {@code toIndex}. */
+    void visitSurvivingUpdates(WritePosition from, int toIndex, EventBlock.UpdateVisitor visitor) {
+        int index = findBlock(from.offset());
+        while (index < toIndex && blocks.get(index).visitSurvivingUpdates(from, visitor)) {
+            index++;
         }
-        return getResumeOffset();
     }
 
     private static boolean hasRoom(EventBlock block, int blockEvents, int recordCount) {

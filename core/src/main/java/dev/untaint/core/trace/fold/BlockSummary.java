@@ -26,6 +26,9 @@ public final class BlockSummary {
 
     private long maxRestoredEntry = Long.MIN_VALUE;
     private boolean hasMemberPut;
+    private boolean hasMemberOperation;
+    private int operationCount;
+    private @Nullable WritePosition lastOperation;
     private long cause;
     private int skippedEpoch;
 
@@ -33,6 +36,9 @@ public final class BlockSummary {
         for (int index = 0; index < block.size() && !requiresFold; index++) {
             if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
                 addSurvivingEvent(block.getKind(index), block.getOperand(index));
+                if (block.getKind(index) == EventBlock.Kind.APPLY) {
+                    addOperation(block.getOffset(index));
+                }
             } else {
                 addRemovedEvent(block, index);
             }
@@ -56,7 +62,20 @@ public final class BlockSummary {
         }
         FoldState exit = entry.copy();
         exit.skipBlock(previousExit, deltaSum, cause, skippedEpoch);
+        if (hasMemberOperation) {
+            exit.makeOpaque();
+        } else if (lastOperation != null) {
+            exit.appendWrites(lastOperation, operationCount);
+        }
         return exit;
+    }
+
+    /** The ordinals ignore adds, since a block that has both is folded from every state. */
+    private void addOperation(long offset) {
+        operationCount++;
+        lastOperation = lastOperation != null && lastOperation.offset() == offset
+                ? lastOperation.getSuccessor()
+                : WritePosition.ofStep(offset);
     }
 
     private void addSurvivingEvent(EventBlock.Kind kind, long operand) {
@@ -95,7 +114,8 @@ public final class BlockSummary {
                 addMemberPut(block, index);
             }
             cause = block.getRequestId(index);
-            requiresSymbolic |= kind == EventBlock.Kind.APPLY;
+            hasMemberOperation |= kind == EventBlock.Kind.APPLY;
+            requiresSymbolic |= hasMemberOperation;
         }
     }
 

@@ -11,6 +11,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public final class EventBlock {
         boolean isRead() {
             return this == GET || this == AT_LEAST_TRUE || this == AT_LEAST_FALSE;
         }
+    }
+
+    /** Receives an add or an operation, and returns whether to go on. */
+    public interface UpdateVisitor {
+        boolean visitUpdate(WritePosition position, FeedItem.OperationCall call);
     }
 
     public static final int NO_SHARD = -1;
@@ -109,12 +115,31 @@ public final class EventBlock {
         return (events[index * STRIDE + HEADER] & 0xFF) == Kind.PUT.ordinal();
     }
 
-    public boolean isSurvivingOperation(int index) {
-        return getKind(index) == Kind.APPLY && getRemovalEpoch(index) == FoldState.SURVIVES;
+    private boolean isUpdate(int index) {
+        return getKind(index) == Kind.APPLY || getKind(index) == Kind.ADD;
     }
 
-    public FeedItem.OperationCall getOperationCall(int index) {
-        return CALL_CODEC.read(readAfterValue(index));
+    /** Visits the surviving adds and operations from {@code from} on. Returns false if {@code visitor} stopped it. */
+    public boolean visitSurvivingUpdates(WritePosition from, UpdateVisitor visitor) {
+        int ordinal = 0;
+        for (int index = findIndex(from.offset()); index < size; index++) {
+            long offset = getOffset(index);
+            ordinal = index > 0 && offset == getOffset(index - 1) ? ordinal : 0;
+            if (isUpdate(index) && getRemovalEpoch(index) == FoldState.SURVIVES) {
+                WritePosition position = new WritePosition(offset, ordinal++);
+                if ((offset > from.offset() || position.ordinal() >= from.ordinal())
+                        && !visitor.visitUpdate(position, getOperationCall(index))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private FeedItem.OperationCall getOperationCall(int index) {
+        return getKind(index) == Kind.ADD
+                ? FeedItem.OperationCall.createAdd(getOperand(index))
+                : CALL_CODEC.read(readAfterValue(index));
     }
 
     /** Returns the index after the last event of the step that has the event at {@code index}. */
@@ -166,7 +191,7 @@ public final class EventBlock {
         return evicted;
     }
 
-    /** Returns a copy of a folded block with its result and summary, and no events but surviving operations. */
+    /** Returns a copy of a folded block with its result and summary, and only the events of a symbolic value. */
     public EventBlock createEvictedCopy() {
         EventBlock copy = new EventBlock(fromOffset, 0);
         copy.toOffset = toOffset;
@@ -178,7 +203,12 @@ public final class EventBlock {
         copy.firstBefore = firstBefore;
         copy.evicted = true;
         for (int index = 0; index < size; index++) {
-            if (isSurvivingOperation(index)) {
+            if (getRemovalEpoch(index) != FoldState.SURVIVES) {
+                continue;
+            }
+            if (getKind(index) == Kind.ADD && Objects.requireNonNull(exit).isSymbolic()) {
+                copy.addEvent(getOffset(index), getRequestId(index), Kind.ADD, getOperand(index));
+            } else if (getKind(index) == Kind.APPLY) {
                 ByteWriter payload =
                         copy.addPayloadEvent(getOffset(index), getRequestId(index), Kind.APPLY, Value.ABSENT);
                 CALL_CODEC.write(payload, getOperationCall(index));
@@ -277,10 +307,19 @@ public final class EventBlock {
 
     /** Returns whether the step from {@code start} to {@code end} observes a difference if it survives. */
     public boolean observesDifference(int start, int end, FoldState before) {
+        return observesDifference(start, end, before, _ -> {});
+    }
+
+    /** {@code evaluator} gets each observed state that needs an evaluation. One that it leaves so counts as different. */
+    public boolean observesDifference(int start, int end, FoldState before, Consumer<FoldState> evaluator) {
         FoldState state = end - start == 1 ? before : before.copy();
+        int ordinal = 0;
         for (int index = start; index < end; index++) {
+            if (state.needsEvaluation() && (getKind(index).isRead() || getKind(index) == Kind.ADD)) {
+                evaluator.accept(state);
+            }
             boolean differs = switch (getKind(index)) {
-                case GET -> state.isDirty();
+                case GET -> state.changesGet();
                 case AT_LEAST_TRUE, AT_LEAST_FALSE -> state.changesAtLeast(getOperand(index));
                 case ADD -> state.changesAdd(getOperand(index));
                 case PUT, APPLY, COMPENSATION -> false;
@@ -289,19 +328,22 @@ public final class EventBlock {
                 return true;
             }
             if (index + 1 < end) {
-                applyEvent(index, FoldState.SURVIVES, state);
+                applyEvent(index, ordinal, FoldState.SURVIVES, state);
+                ordinal += isUpdate(index) ? 1 : 0;
             }
         }
         return false;
     }
 
     public void applyStep(int start, int end, FoldState state) {
+        int ordinal = 0;
         for (int index = start; index < end; index++) {
-            applyEvent(index, getRemovalEpoch(index), state);
+            applyEvent(index, ordinal, getRemovalEpoch(index), state);
+            ordinal += isUpdate(index) ? 1 : 0;
         }
     }
 
-    private void applyEvent(int index, int removalEpoch, FoldState state) {
+    private void applyEvent(int index, int ordinal, int removalEpoch, FoldState state) {
         Kind kind = getKind(index);
         if (kind.isRead()) {
             return;
@@ -311,8 +353,13 @@ public final class EventBlock {
         }
         if (removalEpoch == FoldState.SURVIVES) {
             switch (kind) {
-                case ADD -> state.add(getOperand(index));
-                case APPLY -> state.applyOperation(getOffset(index), getValue(index));
+                case ADD -> {
+                    state.add(getOperand(index));
+                    if (state.isSymbolic()) {
+                        state.appendWrites(new WritePosition(getOffset(index), ordinal), 1);
+                    }
+                }
+                case APPLY -> state.applyOperation(new WritePosition(getOffset(index), ordinal), getValue(index));
                 case COMPENSATION ->
                     state.compensate((int) readAfterValue(index).readUnsigned(), getValue(index));
                 default -> state.put(getValue(index));

@@ -2,6 +2,8 @@ package dev.untaint.core.trace.fold;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Value;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real and the clean value of a field at one point of its history. The clean value leaves out the writes of members
@@ -13,7 +15,8 @@ public final class FoldState {
     /** The removal epoch of a member, which is later than that of every committed repair. */
     public static final int CURRENT_EPOCH = Integer.MAX_VALUE;
 
-    private static final long CONCRETE = -1;
+    /** A shard's result for the base after {@code writes}. */
+    public record Evaluated(PendingWrites writes, Value value) {}
 
     /** False until the first write, which supplies the value before it. */
     private boolean initialized;
@@ -22,8 +25,14 @@ public final class FoldState {
     private Value clean = Value.ABSENT;
     /** The value without the earlier closures only. It is meaningless while the clean value is symbolic. */
     private Value current = Value.ABSENT;
-    /** If not {@link #CONCRETE}, the clean value is {@code clean} after the surviving operations from this offset. */
-    private long symbolicOffset = CONCRETE;
+    /** If present, the clean value is symbolic: {@code clean} after the surviving writes from their start. */
+    private @Nullable PendingWrites pending;
+
+    /** A member's operation was skipped, so every observation differs. Then only the start of {@link #pending} is kept. */
+    private boolean opaque;
+
+    /** The result of the longest prefix of {@link #pending} that is known. */
+    private @Nullable Evaluated evaluated;
     /** The last member whose write was skipped since the last surviving put, or {@link Ids#NONE}. */
     private long cause;
     /** The latest removal epoch among the writes skipped since the last surviving put. */
@@ -43,7 +52,9 @@ public final class FoldState {
         copy.real = real;
         copy.clean = clean;
         copy.current = current;
-        copy.symbolicOffset = symbolicOffset;
+        copy.pending = pending;
+        copy.opaque = opaque;
+        copy.evaluated = evaluated;
         copy.cause = cause;
         copy.skippedEpoch = skippedEpoch;
         return copy;
@@ -66,11 +77,44 @@ public final class FoldState {
     }
 
     public boolean isSymbolic() {
-        return symbolicOffset != CONCRETE;
+        return pending != null;
     }
 
-    public long getSymbolicOffset() {
-        return symbolicOffset;
+    /** Requires a symbolic value. */
+    public PendingWrites getPendingWrites() {
+        return Objects.requireNonNull(pending);
+    }
+
+    /** Returns whether only a shard can tell if an observation differs. */
+    public boolean needsEvaluation() {
+        return isTainted() && !opaque && findCleanValue() == null;
+    }
+
+    /** Returns the point from which an evaluation of the symbolic value starts. */
+    public Evaluated getEvaluatedPrefix() {
+        return evaluated != null
+                ? evaluated
+                : new Evaluated(PendingWrites.createEmpty(getPendingWrites().start()), clean);
+    }
+
+    /** Takes the symbolic value's result, or null if an operation failed. */
+    public void setEvaluated(@Nullable Value value) {
+        if (value == null) {
+            makeOpaque();
+        } else {
+            evaluated = new Evaluated(getPendingWrites(), value);
+        }
+    }
+
+    void makeOpaque() {
+        opaque = true;
+        pending = PendingWrites.createEmpty(getPendingWrites().start());
+        evaluated = null;
+    }
+
+    /** Returns null if the value is symbolic, and has not been evaluated. */
+    private @Nullable Value findCleanValue() {
+        return pending == null ? clean : evaluated != null && evaluated.writes.equals(pending) ? evaluated.value : null;
     }
 
     /** Returns whether a member's write precedes this point, without a surviving put in between. */
@@ -78,24 +122,31 @@ public final class FoldState {
         return cause != Ids.NONE;
     }
 
-    /** Returns whether a get observes a difference. */
+    /** Returns whether the field needs a compensation. That does not depend on what has been evaluated. */
     public boolean isDirty() {
         return isTainted() && (isSymbolic() || !clean.equals(real));
     }
 
+    public boolean changesGet() {
+        return isTainted() && !real.equals(findCleanValue());
+    }
+
     public boolean changesAtLeast(long threshold) {
-        return isTainted() && (isSymbolic() || clean.isAtLeast(threshold) != real.isAtLeast(threshold));
+        Value value = findCleanValue();
+        return isTainted() && (value == null || value.isAtLeast(threshold) != real.isAtLeast(threshold));
     }
 
     boolean changesAdd(long delta) {
-        return isTainted() && (isSymbolic() || clean.add(delta) == null);
+        Value value = findCleanValue();
+        return isTainted() && (value == null || value.add(delta) == null);
     }
 
     /** Returns whether the rest of a fold is the same from both states. Any member serves as the cause. */
     public boolean isEquivalent(FoldState other) {
         return isSameWithoutMembers(other)
                 && skippedEpoch == other.skippedEpoch
-                && symbolicOffset == other.symbolicOffset
+                && Objects.equals(pending, other.pending)
+                && opaque == other.opaque
                 && clean.equals(other.clean);
     }
 
@@ -113,23 +164,32 @@ public final class FoldState {
 
     public void put(Value after) {
         initialize(after);
-        symbolicOffset = CONCRETE;
+        pending = null;
+        opaque = false;
+        evaluated = null;
         cause = Ids.NONE;
         skippedEpoch = SURVIVES;
     }
 
+    /** In a symbolic state, {@link #appendWrites} must follow. */
     public void add(long delta) {
         Value sum = addIfApplicable(real, delta);
         current = current.equals(real) ? sum : addIfApplicable(current, delta);
         real = sum;
-        clean = addIfApplicable(clean, delta);
+        clean = isSymbolic() ? clean : addIfApplicable(clean, delta);
     }
 
-    void applyOperation(long offset, Value after) {
+    /** Adds {@code count} surviving writes to a symbolic value, the last of which is at {@code last}. */
+    void appendWrites(WritePosition last, long count) {
+        pending = opaque ? pending : getPendingWrites().withWrites(last, count);
+    }
+
+    void applyOperation(WritePosition position, Value after) {
         if (!isSymbolic() && clean.equals(real) && clean.equals(current)) {
             clean = after;
-        } else if (!isSymbolic()) {
-            symbolicOffset = offset;
+        } else {
+            pending = isSymbolic() ? pending : PendingWrites.createEmpty(position);
+            appendWrites(position, 1);
         }
         real = after;
         current = after;
@@ -157,8 +217,9 @@ public final class FoldState {
     /** An operation of an earlier closure is not part of this repair's history, so only a member's counts as lost. */
     void skipOperation(long offset, long requestId, int removalEpoch, Value after) {
         skipWrite(requestId, removalEpoch, after);
-        if (removalEpoch == CURRENT_EPOCH && !isSymbolic()) {
-            symbolicOffset = offset;
+        if (removalEpoch == CURRENT_EPOCH) {
+            pending = isSymbolic() ? pending : PendingWrites.createEmpty(WritePosition.ofStep(offset));
+            makeOpaque();
         }
     }
 

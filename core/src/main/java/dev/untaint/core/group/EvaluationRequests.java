@@ -1,0 +1,86 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.trace.field.PendingEvaluation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Has shards evaluate operations for one tracer, which does not run meanwhile. Owner thread only. */
+final class EvaluationRequests {
+    private static final long MAX_BATCH_BYTES = 1 << 20;
+    private static final long RESEND_MILLIS = 500;
+
+    /** The evaluations of one shard. The tracer lists those again that the response leaves out. */
+    private static final class Batch {
+        final List<PendingEvaluation> evaluations = new ArrayList<>();
+        final Stamp id;
+        long byteCount;
+        long resendMillis = Long.MIN_VALUE;
+
+        Batch(Stamp id) {
+            this.id = id;
+        }
+    }
+
+    private final GroupTerm term;
+    private final Map<Integer, Batch> batchesByShard = new TreeMap<>();
+
+    EvaluationRequests(GroupTerm term) {
+        this.term = term;
+    }
+
+    /** Requires that no request is pending. */
+    void startRequests(List<PendingEvaluation> evaluations) {
+        for (PendingEvaluation pending : evaluations) {
+            Batch batch = batchesByShard.computeIfAbsent(pending.shardId, _ -> new Batch(term.createStamp()));
+            if (batch.byteCount < MAX_BATCH_BYTES) {
+                batch.evaluations.add(pending);
+                batch.byteCount += pending.byteCount;
+            }
+        }
+        sendDueRequests();
+    }
+
+    void sendDueRequests() {
+        long nowMillis = term.node.getMonotonicMillis();
+        batchesByShard.forEach((shardId, batch) -> {
+            if (nowMillis >= batch.resendMillis && term.state.getStream(shardId).open()) {
+                batch.resendMillis = nowMillis + RESEND_MILLIS;
+                term.node.send(
+                        shardId,
+                        new StreamMessage.Evaluate(
+                                batch.id,
+                                batch.evaluations.stream()
+                                        .map(pending -> pending.evaluation)
+                                        .toList()));
+            }
+        });
+    }
+
+    void onResponse(int shardId, StreamMessage.Evaluated response) {
+        Batch batch = batchesByShard.get(shardId);
+        if (batch == null
+                || !batch.id.equals(response.id())
+                || response.results().isEmpty()) {
+            return;
+        }
+        for (int index = 0;
+                index < Math.min(batch.evaluations.size(), response.results().size());
+                index++) {
+            batch.evaluations.get(index).setResult(response.results().get(index));
+        }
+        batchesByShard.remove(shardId);
+        term.loop.requestRun();
+    }
+
+    boolean isPending() {
+        return !batchesByShard.isEmpty();
+    }
+
+    boolean isPending(int shardId) {
+        return batchesByShard.containsKey(shardId);
+    }
+}

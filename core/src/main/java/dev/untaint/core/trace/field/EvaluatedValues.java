@@ -1,0 +1,110 @@
+package dev.untaint.core.trace.field;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Evaluation;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.trace.fold.EventBlock;
+import dev.untaint.core.trace.fold.FoldState;
+import dev.untaint.core.trace.fold.FoldState.Evaluated;
+import dev.untaint.core.trace.fold.PendingWrites;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The symbolic values that a shard has evaluated for the block at which a timeline's fold is suspended. A request also
+ * covers the block's later writes, on the assumption that they survive. Not thread-safe.
+ */
+final class EvaluatedValues {
+    private static final int MAX_REQUEST_BYTES = 256 << 10;
+    private static final int ENTRY_BYTES = 160;
+
+    /** {@code value} is null if an operation failed. */
+    private record Entry(Value base, @Nullable Value value) {}
+
+    /** {@code results} names the values that the shard may return, in order. */
+    private record Request(PendingEvaluation pending, Value base, PendingWrites target, List<PendingWrites> results) {}
+
+    private final Map<PendingWrites, Entry> entries = new HashMap<>();
+    private @Nullable Request request;
+    private long byteCount;
+
+    /** Gives {@code state} its value, and returns false if that is not known. */
+    boolean tryEvaluate(FoldState state) {
+        Entry entry = entries.get(state.getPendingWrites());
+        if (entry == null || !entry.base.equals(state.getClean())) {
+            return false;
+        }
+        state.setEvaluated(entry.value);
+        return true;
+    }
+
+    /** Stores the result of the last request, if it has one. */
+    void storeResult() {
+        Evaluation.Result result = request == null ? null : request.pending.findResult();
+        if (request == null || result == null) {
+            return;
+        }
+        if (result.values().isEmpty()) {
+            putEntry(request.target, new Entry(request.base, null));
+        }
+        for (int index = 0; index < Math.min(result.values().size(), request.results.size()); index++) {
+            putEntry(
+                    request.results.get(index),
+                    new Entry(request.base, result.values().get(index)));
+        }
+    }
+
+    /** Requests the value of {@code state}, or a prefix of it if it has too many writes for one request. */
+    PendingEvaluation createRequest(Timeline timeline, FoldState state) {
+        PendingWrites target = state.getPendingWrites();
+        Evaluated start = Objects.requireNonNullElse(takePartialResult(state), state.getEvaluatedPrefix());
+        List<FeedItem.OperationCall> operations = new ArrayList<>();
+        List<PendingWrites> results = new ArrayList<>();
+        long[] operationBytes = {0};
+        timeline.visitSurvivingUpdates(start.writes().end(), timeline.resumeIndex + 1, (position, call) -> {
+            operations.add(call);
+            results.add(start.writes().withWrites(position, operations.size()));
+            operationBytes[0] += EventBlock.getValueBytes(call.argument());
+            return operationBytes[0] < MAX_REQUEST_BYTES;
+        });
+        int firstIndex = (int) Math.min(target.count() - start.writes().count(), operations.size()) - 1;
+        var pending = new PendingEvaluation(
+                timeline.getShardId(),
+                new Evaluation(start.value(), operations, firstIndex),
+                operationBytes[0] + EventBlock.getValueBytes(start.value()));
+        request = new Request(
+                pending, state.getClean(), target, List.copyOf(results.subList(firstIndex, results.size())));
+        return pending;
+    }
+
+    long getAllocatedBytes() {
+        return byteCount + (request == null ? 0 : request.pending.byteCount);
+    }
+
+    /** Returns the prefix that the last request reached, if that was for the same value. */
+    private @Nullable Evaluated takePartialResult(FoldState state) {
+        if (request == null
+                || !request.target.equals(state.getPendingWrites())
+                || !request.base.equals(state.getClean())) {
+            return null;
+        }
+        PendingWrites prefix = request.results.getFirst();
+        Entry entry = entries.remove(prefix);
+        byteCount -= getBytes(entry);
+        return entry == null || entry.value == null ? null : new Evaluated(prefix, entry.value);
+    }
+
+    private void putEntry(PendingWrites writes, Entry entry) {
+        byteCount += getBytes(entry) - getBytes(entries.put(writes, entry));
+    }
+
+    private static long getBytes(@Nullable Entry entry) {
+        return entry == null
+                ? 0
+                : (long) ENTRY_BYTES + (entry.value == null ? 0 : EventBlock.getValueBytes(entry.value));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FIELD;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Value;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.ServiceOperation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard evaluates a surviving operation for the tracer, so that later requests join only if they saw a difference. */
+class OperationEvaluationTest {
+    private final Scenario scenario = new Scenario();
+
+    @BeforeEach
+    void writeHistory() {
+        scenario.runCommand(USER, B, set(100));
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(USER, B, new Instruction.Apply(FIELD, ServiceOperation.KEEP_MAXIMUM, 500));
+        scenario.runCommand(USER, B, GET, add(1));
+        scenario.runCommand(USER, B, add(10));
+    }
+
+    @Test
+    void repeatsAnEvaluationWhoseResponseIsLost() {
+        var responses = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Evaluated);
+        scenario.startRepair();
+        responses.waitForMessage();
+        responses.discard();
+
+        assertHonestRequestsSurvive();
+    }
+
+    @Test
+    void waitsForTheShardAndNamesIt() {
+        scenario.getShard(B).getProcess().crash();
+        scenario.startRepair();
+        scenario.runFor(10_000);
+        assertThat(scenario.getCluster()
+                        .getMetadataLog()
+                        .findLeader()
+                        .getStateMachine()
+                        .findStatus(1)
+                        .blockedOn())
+                .singleElement()
+                .asString()
+                .startsWith(scenario.getShard(B).getInfo().getName());
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        assertHonestRequestsSurvive();
+    }
+
+    private void assertHonestRequestsSurvive() {
+        scenario.waitForDone();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(511));
+        scenario.assertPromisesHold();
+    }
+}
