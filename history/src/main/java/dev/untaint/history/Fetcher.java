@@ -75,7 +75,9 @@ final class Fetcher {
             long lastPosition = Math.min(endPosition, (position + 1) | IndexType.STREAM_RANGE_MASK);
             long term = IndexType.getStreamTerm(shardId, lastPosition);
             reader.findStoredOffsets(IndexType.STREAM, term, fromOffset, Integer.MAX_VALUE, offsets);
-            for (int index = 0; index < offsets.size() && !page.isFull(); index++) {
+            for (int index = findStartIndex(reader, offsets, shardId, position);
+                    index < offsets.size() && !page.isFull();
+                    index++) {
                 long offset = offsets.getLong(index);
                 if (reader.readFrame(offset)
                         && reader.getShardId() == shardId
@@ -91,5 +93,26 @@ final class Fetcher {
             expirer.postponeFolding();
         }
         return page.build(Math.max(afterPosition, endPosition));
+    }
+
+    /**
+     * Returns an index before which {@code offsets} has no record of {@code shardId} after {@code position}. Reading the
+     * earlier records of the range would cost each page up to 1,023 of them.
+     */
+    private static int findStartIndex(SegmentReader reader, LongArrayList offsets, int shardId, long position) {
+        int low = 0;
+        int high = offsets.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            // A record of another stream, whose term has the same hash, tells nothing about those before it.
+            if (reader.readHeader(offsets.getLong(middle))
+                    && reader.getShardId() == shardId
+                    && reader.getPosition() <= position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 }

@@ -203,6 +203,15 @@ final class SegmentReader implements HistoryReader {
 
     /** Loads the frame at {@code offset}, even if it has expired, or returns false if it has been deleted. */
     boolean readFrame(long offset) {
+        return loadFrame(offset, true);
+    }
+
+    /** Like {@link #readFrame}, but loads only the shard id and the position. */
+    boolean readHeader(long offset) {
+        return loadFrame(offset, false);
+    }
+
+    private boolean loadFrame(long offset, boolean withRecord) {
         while (true) {
             Version version = catalog.getVersion();
             FrameSource source = version.findFrameSource(offset);
@@ -210,7 +219,7 @@ final class SegmentReader implements HistoryReader {
                 return false;
             }
             try {
-                copyFrame(source, offset);
+                copyFrame(source, offset, withRecord);
                 return true;
             } catch (IllegalStateException error) {
                 catalog.requireNewVersion(version, error);
@@ -274,7 +283,7 @@ final class SegmentReader implements HistoryReader {
         }
     }
 
-    private void copyFrame(FrameSource source, long offset) {
+    private void copyFrame(FrameSource source, long offset, boolean withRecord) {
         // The first copy ends with the header's last block, so that no block beyond the frame is verified.
         long headerEnd = offset - source.getStartOffset() + FrameSource.MAX_HEADER_BYTES;
         int alignedBytes = FrameSource.MAX_HEADER_BYTES + BlockLayout.CURRENT.getBlockOffset(-headerEnd);
@@ -284,6 +293,9 @@ final class SegmentReader implements HistoryReader {
         recordLength = (int) header.readUnsigned();
         shardId = (int) header.readUnsigned();
         position = header.readUnsigned();
+        if (!withRecord) {
+            return;
+        }
         int frameBytes = getFrameBytes();
         if (frameBytes > MAX_UNCACHED_FRAME_BYTES) {
             frame = loadLargeFrame(source, offset, frameBytes);
