@@ -52,6 +52,11 @@ final class AuthorizingListener implements TransportListener {
     }
 
     @Override
+    public void onPeerStalled(int nodeId) {
+        delegate.onPeerStalled(nodeId);
+    }
+
+    @Override
     public void onJoin(JoinExchange.Request request, Consumer<JoinExchange.Response> respond) {
         delegate.onJoin(request, respond);
     }

@@ -205,7 +205,8 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void handleFrame(FrameType type, ByteBuf payload) {
-        if ((type == FrameType.HANDSHAKE || type == FrameType.JOIN) != (state == State.HANDSHAKING)) {
+        if ((type == FrameType.HANDSHAKE || type == FrameType.JOIN || type == FrameType.STALL)
+                != (state == State.HANDSHAKING)) {
             throw new ProtocolViolationException("frame " + type + " in state " + state);
         }
         switch (type) {
@@ -217,6 +218,7 @@ final class Connection extends ByteToMessageDecoder {
                 }
             }
             case JOIN -> handleJoin(ByteBufUtil.getBytes(payload));
+            case STALL -> handleStall(Handshake.decode(payload));
             case RING_OFFER -> acceptRing(RingOffer.decode(payload));
             case PING -> {
                 if (isOpen() && channel.isWritable()) {
@@ -241,6 +243,18 @@ final class Connection extends ByteToMessageDecoder {
         }
         joining = true;
         transport.handleJoin(JoinExchange.REQUEST_CODEC.decode(payload), channel);
+    }
+
+    private void handleStall(Handshake handshake) {
+        if (peer != null) {
+            throw new ProtocolViolationException("a stall report in response to a handshake");
+        }
+        transport.authenticate(handshake, channel).onStalled(handshake);
+        restartSilenceTimeout();
+    }
+
+    void restartSilenceTimeout() {
+        silentMillis = 0;
     }
 
     private void handleHandshake(Handshake handshake) {

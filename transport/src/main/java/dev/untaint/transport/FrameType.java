@@ -23,7 +23,9 @@ enum FrameType {
     /** Ends the receiver's wait for I/O, because a {@link MessageRing} has messages for it. */
     WAKE_UP,
     /** In place of a handshake, the only frame in each direction: see {@link JoinExchange}. */
-    JOIN;
+    JOIN,
+    /** In place of a handshake and with its payload, any number of times: see {@link StallReporter}. */
+    STALL;
 
     static final int HEADER_BYTES = Integer.BYTES + 1;
     private static final List<FrameType> ALL = List.of(values());

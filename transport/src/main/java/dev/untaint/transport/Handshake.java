@@ -52,9 +52,12 @@ record Handshake(String identity, int senderNodeId, int receiverNodeId, long inc
     }
 
     ByteBuf toFrame() {
+        return toFrame(FrameType.HANDSHAKE);
+    }
+
+    ByteBuf toFrame(FrameType type) {
         byte[] identityBytes = identity.getBytes(StandardCharsets.UTF_8);
-        return FrameType.HANDSHAKE
-                .writeHeader(Unpooled.buffer(), FIXED_BYTES + identityBytes.length)
+        return type.writeHeader(Unpooled.buffer(), FIXED_BYTES + identityBytes.length)
                 .writeInt(ProtocolVersions.SUPPORTED.encode())
                 .writeInt(senderNodeId)
                 .writeInt(receiverNodeId)

@@ -27,6 +27,9 @@ final class Peer {
     private static final int MAX_BACKOFF_MILLIS = 160;
     private static final int INITIAL_BUFFER_BYTES = 1_024;
 
+    /** A message may take this fraction of what is left of the reserve, so large ones cannot exclude small ones. */
+    private static final int RESERVE_DIVISOR = 256;
+
     private record Successor(Connection inbound, Handshake handshake) {}
 
     private final Transport transport;
@@ -63,7 +66,8 @@ final class Peer {
         ByteBuf buffer = frames;
         long bufferedBytes = (buffer == null ? 0 : buffer.readableBytes())
                 + (connection == null ? 0 : connection.getUnwrittenBytes());
-        if (bufferedBytes >= transport.getOptions().maxBufferedBytes()) {
+        long maxBytes = transport.getOptions().maxBufferedBytes();
+        if (bufferedBytes >= maxBytes && (long) length * RESERVE_DIVISOR > 2 * maxBytes - bufferedBytes) {
             return false;
         }
         if (buffer == null) {
@@ -143,6 +147,16 @@ final class Peer {
         transport.sendReplacements(this);
         // At once, so that frames are written even if a goodbye follows the handshake in the same read.
         writeFrames(opened);
+    }
+
+    /** A report of another incarnation says nothing about the process that this node has been talking to. */
+    void onStalled(Handshake handshake) {
+        if (lastHandshake != null && lastHandshake.incarnation() == handshake.incarnation()) {
+            if (connection != null) {
+                connection.restartSilenceTimeout();
+            }
+            transport.reportStall(nodeId);
+        }
     }
 
     void onConnectionDrained() {

@@ -5,7 +5,10 @@ import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.RejectedMessages;
 import dev.untaint.core.message.ReplacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.placement.Member;
@@ -23,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -46,6 +51,10 @@ public final class Transport implements Network, AutoCloseable {
     private static final int TICKS_PER_SILENCE_TIMEOUT = 8;
     private static final int MAX_RETAINED_ENCODER_BYTES = 1 << 20;
 
+    /** Platform threads, since the service's code can occupy all carriers of virtual ones. At most one per peer. */
+    private static final Executor RESOLVER_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("address-resolver-", 0).factory());
+
     private final NodeEventLoop loop;
     private final Supplier<ClusterFile> clusterFile;
     private final NodeDirectory directory;
@@ -62,6 +71,7 @@ public final class Transport implements Network, AutoCloseable {
     private long handshakeCount;
     private @Nullable ReplacementTable announcedTable;
     private @Nullable TransportSecurity security;
+    private @Nullable StallReporter stallReporter;
     private volatile @Nullable Running running;
 
     /**
@@ -99,6 +109,9 @@ public final class Transport implements Network, AutoCloseable {
                 security == null ? listener : new AuthorizingListener(listener, directory, nodeId),
                 servers,
                 loop.scheduleRepeatedly(tickMillis, () -> connections.tick(tickMillis)));
+        if (!NodeIds.isLogNode(nodeId)) {
+            stallReporter = new StallReporter(this, security);
+        }
     }
 
     @Override
@@ -124,7 +137,21 @@ public final class Transport implements Network, AutoCloseable {
                 return;
             }
         }
-        loop.execute(() -> reportLoss(receiverNodeId));
+        rejectMessage(receiverNodeId, message);
+    }
+
+    /** A reported loss fails all calls in flight to the peer, so a message of one call fails or delays only that one. */
+    private void rejectMessage(int receiverNodeId, Message message) {
+        if (message instanceof Routed routed && routed.body() instanceof CallMessage.Request) {
+            loop.execute(() -> reportUndelivered(routed));
+        } else if (message instanceof ContextMessage.Join join) {
+            Message refusal = RejectedMessages.createRefusal(join);
+            loop.execute(() -> deliver(receiverNodeId, refusal));
+        } else if (RejectedMessages.createSubstitute(message) instanceof Message substitute) {
+            send(receiverNodeId, substitute);
+        } else {
+            loop.execute(() -> reportLoss(receiverNodeId));
+        }
     }
 
     @Override
@@ -144,6 +171,7 @@ public final class Transport implements Network, AutoCloseable {
         if (stopped == null) {
             return;
         }
+        stopStallReports();
         loop.run(() -> {
             flush();
             running = null;
@@ -153,6 +181,12 @@ public final class Transport implements Network, AutoCloseable {
             inboundRings.close();
         });
         stopped.servers().forEach(server -> server.close().syncUninterruptibly());
+    }
+
+    void stopStallReports() {
+        if (stallReporter != null) {
+            stallReporter.close();
+        }
     }
 
     /** Has a log node send {@code table} to the processes that are connected now or later. Any thread may call. */
@@ -196,16 +230,24 @@ public final class Transport implements Network, AutoCloseable {
         return security == null && channel instanceof DomainSocketChannel;
     }
 
+    int[] listConnectedNodeIds() {
+        return peers.values().stream()
+                .filter(Peer::isOpen)
+                .mapToInt(Peer::getNodeId)
+                .toArray();
+    }
+
     Handshake createHandshake(int receiverNodeId) {
+        return createHandshake(receiverNodeId, ++handshakeCount);
+    }
+
+    /** Any thread may call. */
+    Handshake createHandshake(int receiverNodeId, long sequence) {
         // The file's entry, since the directory may have another process under this id.
         String service =
                 clusterFile.get().getNode(nodeId) instanceof ServiceProcessConfig process ? process.service() : null;
         return new Handshake(
-                Handshake.createIdentity(clusterIdentity, service),
-                nodeId,
-                receiverNodeId,
-                incarnation,
-                ++handshakeCount);
+                Handshake.createIdentity(clusterIdentity, service), nodeId, receiverNodeId, incarnation, sequence);
     }
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
@@ -261,7 +303,7 @@ public final class Transport implements Network, AutoCloseable {
 
     /** Passes the peer's address, or null if it has none, to {@code callback} on the loop. DNS must not block that. */
     void resolveAddress(int peerNodeId, Consumer<@Nullable SocketAddress> callback) {
-        CompletableFuture.supplyAsync(() -> selectAddress(peerNodeId), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(() -> selectAddress(peerNodeId), RESOLVER_THREADS)
                 .whenCompleteAsync((address, failure) -> callback.accept(address), loop);
     }
 
@@ -287,6 +329,13 @@ public final class Transport implements Network, AutoCloseable {
         }
     }
 
+    void reportStall(int peerNodeId) {
+        Running current = running;
+        if (current != null) {
+            current.listener().onPeerStalled(peerNodeId);
+        }
+    }
+
     void reportLoss(int peerNodeId) {
         Running current = running;
         if (current != null) {
@@ -309,7 +358,8 @@ public final class Transport implements Network, AutoCloseable {
         }
     }
 
-    private SocketAddress selectAddress(int peerNodeId) {
+    /** Any thread may call, and may block for DNS. */
+    SocketAddress selectAddress(int peerNodeId) {
         ClusterFile cluster = clusterFile.get();
         NodeDirectory.Entry peer = directory.selectConnectTarget(peerNodeId);
         boolean sameHost = peer.host().equals(cluster.getNode(nodeId).host());

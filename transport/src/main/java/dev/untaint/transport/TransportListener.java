@@ -15,9 +15,13 @@ public interface TransportListener {
     void onDisconnect(int nodeId);
 
     /**
-     * Returns a message between shards that has not left this process, before the loss of its connection is reported.
+     * Returns a message between shards that has not left this process: before the loss of its connection is reported,
+     * or because the connection's buffer is full.
      */
     default void onUndelivered(Routed message) {}
+
+    /** Reports that the process {@code nodeId} runs, although its event loop is stalled: see {@link StallReporter}. */
+    default void onPeerStalled(int nodeId) {}
 
     /** See {@link MessagePolicy.Responders}. Only a shard waits for the answers of other shards. */
     default int findResponder(int receiverId, MessagePolicy.Awaited kind, long id) {

@@ -68,6 +68,7 @@ class SharedMemoryTest extends TransportTestBase {
     void reportsSilentReaderOfRing() {
         List<TestNode> nodes = startNodesWithRing();
         Semaphore resume = new Semaphore(0);
+        nodes.get(1).transport.stopStallReports(); // A freeze stops every thread.
         nodes.get(1).loop.execute(resume::acquireUninterruptibly);
 
         try {

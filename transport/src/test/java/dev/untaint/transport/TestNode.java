@@ -2,7 +2,9 @@ package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
+import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.StreamMessage.AppendAck;
 import dev.untaint.core.message.StreamMessage.Fetch;
 import dev.untaint.core.record.TraceId;
@@ -15,6 +17,9 @@ final class TestNode implements TransportListener {
     final NodeEventLoop loop = new NodeEventLoop("test");
     final Queue<Long> receivedIds = new ConcurrentLinkedQueue<>();
     final Queue<Integer> lostPeers = new ConcurrentLinkedQueue<>();
+    final Queue<Integer> stalledPeers = new ConcurrentLinkedQueue<>();
+    final Queue<Message> replies = new ConcurrentLinkedQueue<>();
+    final Queue<Routed> undelivered = new ConcurrentLinkedQueue<>();
     final Transport transport;
 
     TestNode(Supplier<ClusterFile> cluster, int nodeId, TransportOptions options) {
@@ -53,11 +58,25 @@ final class TestNode implements TransportListener {
             receivedIds.add(call.callId());
         } else if (message instanceof AppendAck ack) {
             receivedIds.add(ack.sequence());
+        } else if (message instanceof Routed routed && routed.body() instanceof CallMessage.Reply reply) {
+            replies.add(reply);
+        } else if (message instanceof ContextMessage.JoinReply reply) {
+            replies.add(reply);
         }
     }
 
     @Override
     public void onDisconnect(int nodeId) {
         lostPeers.add(nodeId);
+    }
+
+    @Override
+    public void onPeerStalled(int nodeId) {
+        stalledPeers.add(nodeId);
+    }
+
+    @Override
+    public void onUndelivered(Routed message) {
+        undelivered.add(message);
     }
 }

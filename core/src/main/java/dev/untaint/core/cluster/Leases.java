@@ -14,6 +14,9 @@ public final class Leases {
     /** Bounds what a shard adds to both times while its commits are slow. */
     public static final int MAX_EXTENSION_MILLIS = 2_000;
 
+    /** An owner that reports a stall of its event loop keeps its stream for this long, which is a step's timeout. */
+    public static final long MAX_STALL_MILLIS = 10_000;
+
     private Leases() {}
 
     /** Returns {@link #EXPIRY_MILLIS} for a lease that is extended by {@code extensionMillis}. */

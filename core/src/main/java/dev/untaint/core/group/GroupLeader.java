@@ -91,6 +91,10 @@ final class GroupLeader {
         return sessions.get(shardId);
     }
 
+    void onProcessStalled(int nodeId) {
+        sessions.values().forEach(session -> session.getStream().onProcessStalled(nodeId));
+    }
+
     void onApplied() {
         addSessions();
         term.onApplied();

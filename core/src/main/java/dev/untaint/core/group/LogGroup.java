@@ -141,6 +141,13 @@ public final class LogGroup implements ReplicatedStateMachine {
         }
     }
 
+    /** Reports that the process {@code nodeId} runs, although one long task occupies its event loop. */
+    public void onProcessStalled(int nodeId) {
+        if (leader != null) {
+            leader.onProcessStalled(nodeId);
+        }
+    }
+
     /** Reports that this node cannot take an append now, which is no failure of its sender. */
     public void onAppendDropped(int shardId) {
         ShardSession session = leader == null ? null : leader.findSession(shardId);

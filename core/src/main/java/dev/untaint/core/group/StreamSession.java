@@ -105,6 +105,19 @@ final class StreamSession {
         responseMillis = term.node.getMonotonicMillis();
     }
 
+    /**
+     * The process {@code nodeId} runs, but its event loop sends no heartbeat. That renews no lease: it only postpones a
+     * failover. Once the owner has failed, the report may come from a new process with the same id.
+     */
+    void onProcessStalled(int nodeId) {
+        long now = term.node.getMonotonicMillis();
+        if (nodeId == term.node.shardAddresses().getOwnerNodeId(shard.id())
+                && now - heardMillis < Leases.MAX_STALL_MILLIS
+                && !hasOwnerFailed()) {
+            responseMillis = now;
+        }
+    }
+
     void excludePause(long pauseMillis) {
         responseMillis = Math.min(responseMillis + pauseMillis, term.node.getMonotonicMillis());
     }

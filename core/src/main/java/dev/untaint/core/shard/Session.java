@@ -49,6 +49,9 @@ final class Session extends SessionScope {
     private long deadlineCheckMillis;
     private boolean recovered;
 
+    /** An outage starts at the first tick that finds it, so a stall of the event loop is no part of it. */
+    private boolean servedAtLastTick;
+
     Session(
             ShardContext context,
             StoreWriter storeWriter,
@@ -126,7 +129,9 @@ final class Session extends SessionScope {
 
     @Override
     public boolean isOutOfService(long nowMillis) {
-        return closed || !context.groupStopReason.isEmpty() || nowMillis - lastServingMillis > OUTAGE_MILLIS;
+        return closed
+                || !context.groupStopReason.isEmpty()
+                || (!servedAtLastTick && nowMillis - lastServingMillis > OUTAGE_MILLIS);
     }
 
     @Override
@@ -152,9 +157,11 @@ final class Session extends SessionScope {
     }
 
     void onTick(long nowMillis) {
-        if (isServing(nowMillis)) {
+        boolean serving = isServing(nowMillis);
+        if (serving || servedAtLastTick) {
             lastServingMillis = nowMillis;
         }
+        servedAtLastTick = serving;
         if (nowMillis >= deadlineCheckMillis) {
             deadlineCheckMillis = nowMillis + DEADLINE_CHECK_MILLIS;
             calls.runner.checkDeadlines(nowMillis);

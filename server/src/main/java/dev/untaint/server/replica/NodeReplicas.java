@@ -294,6 +294,13 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     @Override
+    public void onPeerStalled(int nodeId) {
+        if (findGroup() instanceof LogGroup logGroup) {
+            logGroup.onProcessStalled(nodeId);
+        }
+    }
+
+    @Override
     public void onDisconnect(int nodeId) {
         // Every message to and from a log node is repeated until it has had its effect.
     }

@@ -3,8 +3,11 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.RejectedMessages;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -110,6 +113,11 @@ public final class OutgoingAttempts {
     }
 
     void onReply(int senderId, CallMessage.Reply reply) {
+        if (RejectedMessages.isSubstitute(reply)) {
+            String reason = new CallOutput(reply.outcome(), reply.body()).getMessage();
+            onDeferred(senderId, new CallMessage.Deferred(reply.callId(), reason, Timestamps.NONE));
+            return;
+        }
         Entry entry = removeEntry(senderId, reply.callId());
         if (entry != null) {
             entry.caller.waitReason = null;

@@ -2,6 +2,7 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.RejectedMessages;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -288,7 +289,9 @@ public final class OutgoingCalls {
         caller.underRepair |= reply.underRepair();
         caller.saturated |= reply.saturated();
         caller.pausedMillis = Math.max(caller.pausedMillis, join.pausedMillisBefore + reply.pausedMillis());
-        if (reply.outcome() != Outcome.REQUEST_UNDONE) {
+        if (RejectedMessages.isSubstitute(reply)) {
+            complete(join, index, new CallOutput(Outcome.ofInterruption(reply.mayHaveOutputs()), reply.body()));
+        } else if (reply.outcome() != Outcome.REQUEST_UNDONE) {
             complete(join, index, new CallOutput(reply.outcome(), reply.body()));
         } else if (caller.query) {
             parts.runner.restartQuery(caller, reply.epoch());
