@@ -151,7 +151,7 @@ class ChildRequestsTest extends ShardFixture {
             return null;
         });
         var delivery = createChildDelivery("k", "hang");
-        for (int count = 0; count < 6; count++) {
+        for (int count = 0; count < 13; count++) {
             assertThat(takeMessages(CallMessage.ChildEnded.class)).isEmpty();
             receiveFromRemote(delivery);
             advance(10_500);

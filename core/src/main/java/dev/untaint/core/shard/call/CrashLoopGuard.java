@@ -24,6 +24,9 @@ final class CrashLoopGuard {
     private static final int MAX_CRASH_COUNT = 4;
     private static final int MAX_TIMEOUT_COUNT = 6;
 
+    /** A step that is slow only at times, as on busy cores, is repeated for at least this long. */
+    private static final long MIN_RETRY_MILLIS = 120_000;
+
     /** Senders and callers repeat what a crash has interrupted well within this time. */
     private static final long WATCH_MILLIS = 300_000;
 
@@ -37,9 +40,11 @@ final class CrashLoopGuard {
     private final SessionScope session;
     private final ShardContext context;
     private final Map<Call, OpenStep> openSteps = new HashMap<>();
-    private final LinkedHashMap<StepId, Integer> timeoutCounts = new LinkedHashMap<>();
+    private final LinkedHashMap<StepId, Timeouts> timeoutsByStep = new LinkedHashMap<>();
 
     private record StepId(long requestId, String callPath, int recordCount) {}
+
+    private record Timeouts(int count, long firstMillis) {}
 
     /** What earlier owners have recorded. It is loaded before this one records anything. */
     private @Nullable Map<CallId, Integer> crashCounts;
@@ -121,11 +126,13 @@ final class CrashLoopGuard {
     /** Counts a timeout of the running step of a child request's call. Returns whether it must not run again. */
     boolean isLastTimeout(Call call) {
         StepId id = new StepId(call.request.id(), call.path, call.transcript.recordCount);
-        int count = timeoutCounts.merge(id, 1, Integer::sum);
-        if (timeoutCounts.size() > MAX_TIMED_OUT_CALLS) {
-            timeoutCounts.pollFirstEntry();
+        long now = context.getMonotonicMillis();
+        Timeouts timeouts = timeoutsByStep.merge(
+                id, new Timeouts(1, now), (earlier, _) -> new Timeouts(earlier.count + 1, earlier.firstMillis));
+        if (timeoutsByStep.size() > MAX_TIMED_OUT_CALLS) {
+            timeoutsByStep.pollFirstEntry();
         }
-        return count >= MAX_TIMEOUT_COUNT;
+        return timeouts.count >= MAX_TIMEOUT_COUNT && now - timeouts.firstMillis >= MIN_RETRY_MILLIS;
     }
 
     private long appendCount(Call call, int count) {
