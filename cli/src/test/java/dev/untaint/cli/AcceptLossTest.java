@@ -80,6 +80,17 @@ class AcceptLossTest {
         cluster.up();
 
         assertThat(addToBalance("user", 1)).isEqualTo(501);
+        String repairId = admin.createRepair(Selector.ofPrincipal("user"), true);
+        admin.awaitRepair(repairId, RepairStatus::isDone);
+        String repairPath = "/v1/repairs/" + repairId;
+        for (String path : List.of("/effects?limit=10", "/worklist/summary")) {
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(admin.get(repairPath + path)
+                                    .path("incomplete_reasons")
+                                    .toString())
+                            .contains("log group 0 may have lost records"));
+        }
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.history.History;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.Value;
@@ -237,6 +238,50 @@ class LossTest {
                         .epoch())
                 .isEqualTo(2);
         assertValue(B, 11);
+    }
+
+    @Test
+    void effectWhoseAttemptMayBeLostIsUnknown() {
+        scenario.runCommand(
+                FORGER,
+                B,
+                new Instruction.Emit(EffectType.PAYOUT, 2_000),
+                new Instruction.Emit(EffectType.PAYOUT, 600_000));
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        scenario.runFor(4_000);
+        runRepair(10_000, 1);
+        int statusCount = scenario.listEffectStatuses(B).size();
+
+        old.restore();
+        assertStopped(B, 1);
+        old.acceptLoss();
+        scenario.waitUntilServing(B);
+        scenario.runFor(3_000);
+
+        assertThat(scenario.listEffectStatuses(B).stream().skip(statusCount))
+                .containsExactlyInAnyOrder(EffectStatus.UNKNOWN, EffectStatus.CANCELLED);
+    }
+
+    @Test
+    void childWhoseCompletionIsLostEndsWithoutRunningAgain() {
+        scenario.runCommand(USER, B, new Instruction.Send(Program.createCommand(A, add(1)), 1_000));
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        scenario.runFor(3_000);
+        scenario.runCommand(USER, B, new Instruction.Send(Program.createCommand(A, add(100)), 0));
+        scenario.runFor(3_000);
+
+        old.restore();
+        assertStopped(B, 1);
+        old.acceptLoss();
+        scenario.waitUntilServing(B);
+        scenario.runFor(5_000);
+
+        assertThat(Objects.requireNonNull(cluster.getGroupLog(1).findLeader())
+                        .getStateMachine()
+                        .getStreams())
+                .extracting(stream -> stream.summary().pendingSends())
+                .containsExactly(0L);
+        assertValue(A, 111);
     }
 
     @Test

@@ -185,7 +185,8 @@ public final class IncidentBenchmark {
                             closure,
                             List.of(),
                             false,
-                            -1));
+                            -1,
+                            0));
                 }
                 new SummaryRun(closures, threadCount).measureSections();
             }

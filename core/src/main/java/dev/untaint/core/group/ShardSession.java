@@ -158,7 +158,8 @@ final class ShardSession {
                     feedState,
                     layout,
                     term.state.getPolicy(),
-                    workShare);
+                    workShare,
+                    term.state.getLineage().getAcceptance().timeMillis());
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

@@ -197,7 +197,9 @@ public sealed interface CallMessage extends ShardMessage {
         RUNNING,
         /** It needs a handler, a shard or capacity that is missing. */
         BLOCKED,
-        CONTAINED
+        CONTAINED,
+        /** The sender's watermark has passed it, so it does not run. */
+        BELOW_WATERMARK
     }
 
     /** Asks whether the receiving process serves the shard. */

@@ -180,6 +180,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param epoch the number of committed repairs
      * @param fence the attempt for which the shard must hold commands and effects
      * @param feed absent if the shard has nothing staged. A committed epoch without a feed has no work for the shard.
+     * @param lossMillis the time of the group's last accepted loss, or 0
      */
     @Tag(8)
     record ShardDirective(
@@ -191,8 +192,23 @@ public sealed interface StreamMessage extends ShardMessage {
             @Nullable Feed feed,
             ShardLayout layout,
             Policy policy,
-            WorkShare workShare)
-            implements FromGroup {}
+            WorkShare workShare,
+            long lossMillis)
+            implements FromGroup {
+        /** Creates the directive of a group that has lost nothing. */
+        public ShardDirective(
+                Stamp stamp,
+                long writerEpoch,
+                int epoch,
+                List<Commit> commits,
+                @Nullable Stamp fence,
+                @Nullable Feed feed,
+                ShardLayout layout,
+                Policy policy,
+                WorkShare workShare) {
+            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, 0);
+        }
+    }
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
     record Commit(int epoch, long repairId, long selectorEndMillis) {}

@@ -51,6 +51,10 @@ public enum ReportPart {
     public void produceBlocks(GroupClosure source, ClosureScan scan, ShardAccess shards, PartOutput output) {
         try {
             runScan(source, scan, shards, output);
+            if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {
+                output.addBlock(new ReportBlock.Gap(
+                        "log group " + source.group() + " may have lost records of these requests"));
+            }
             if (source.hasExpired()) {
                 output.addBlock(new ReportBlock.Expiry(source.closure().repairId()));
             }

@@ -70,7 +70,8 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
                     closure,
                     closures.subList(0, epoch - 1),
                     committed,
-                    closure.endOffset());
+                    closure.endOffset(),
+                    0);
             part.produceBlocks(source, source.createScan(new ScanTasks(null), createMemory()), this, output);
         }
         return sink -> ReportBlock.readAll(new ByteArrayInputStream(bytes.toByteArray()), sink);

@@ -11,14 +11,20 @@ public final class ReportGaps {
     private static final int MAX_LISTED_REASONS = 10;
 
     private final Set<String> reasons = new TreeSet<>();
+    private final Set<String> permanentReasons = new HashSet<>();
     private final Set<String> unresponsiveShardNames = new HashSet<>();
 
     /** Returns {@code blocks} without the gaps, which are added here as they are read. */
     public ReportBlock.Source extractFrom(ReportBlock.Source blocks) {
         return sink -> blocks.forEachBlock(block -> {
             if (block instanceof ReportBlock.Gap gap) {
-                reasons.add(gap.reason());
-                Stream.ofNullable(gap.unresponsiveShardName()).forEach(unresponsiveShardNames::add);
+                String shardName = gap.unresponsiveShardName();
+                if (shardName == null) {
+                    addReason(gap.reason());
+                } else {
+                    reasons.add(gap.reason());
+                    unresponsiveShardNames.add(shardName);
+                }
             } else {
                 sink.accept(block);
             }
@@ -27,6 +33,14 @@ public final class ReportGaps {
 
     public void addReason(String reason) {
         reasons.add(reason);
+        permanentReasons.add(reason);
+    }
+
+    /** Returns the gaps of a list that needs no shard. */
+    public ReportGaps withoutUnresponsiveShards() {
+        ReportGaps permanent = new ReportGaps();
+        permanentReasons.forEach(permanent::addReason);
+        return permanent;
     }
 
     public boolean isEmpty() {

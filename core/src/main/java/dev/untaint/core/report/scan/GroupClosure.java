@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
  *
  * @param earlierClosures the committed repairs before it, in epoch order
  * @param repairOffset the offset from which the shards wrote their records for a committed repair
+ * @param lossMillis the time of the group's last accepted loss, or 0
  */
 public record GroupClosure(
         int group,
@@ -25,7 +26,8 @@ public record GroupClosure(
         Closure closure,
         List<Closure> earlierClosures,
         boolean committed,
-        long repairOffset) {
+        long repairOffset,
+        long lossMillis) {
     /** Reads a repair's closure on the owner thread of {@code group}, or throws {@link ReportException}. */
     public static GroupClosure read(int groupIndex, LogGroup group, long repairId) {
         Closure closure = group.findClosure(repairId);
@@ -50,7 +52,8 @@ public record GroupClosure(
                 closure,
                 group.getClosuresBefore(closure.epoch()),
                 committed,
-                repairOffset);
+                repairOffset,
+                group.getLineage().getAcceptance().timeMillis());
     }
 
     /** A scan skips the records that expire while it runs, so ask this afterwards. */
@@ -62,6 +65,11 @@ public record GroupClosure(
     public boolean hasAllMemberSteps() {
         long firstMemberMillis = closure.findFirstMemberMillis();
         return history.getStartOffset() == 0 || history.findFirstOffset(firstMemberMillis) > 0;
+    }
+
+    /** Returns whether steps of the members may be among the entries that this group has lost. */
+    public boolean mayHaveLostMemberSteps() {
+        return closure.findFirstMemberMillis() < lossMillis;
     }
 
     /** Returns whether the history still has every write of the members, which a replay needs. */

@@ -110,6 +110,8 @@ public final class Inbox {
             reportEnd(childId, CallOutput.createFailure(outcome, "its handler has failed"), false);
         } else if (delivery.dueMillis() >= watermarkMillis) {
             startChild(delivery, outcome != null);
+        } else if (context.ownsKey(delivery.key())) {
+            reportWait(childId, WaitCause.BELOW_WATERMARK, "");
         }
     }
 

@@ -200,7 +200,11 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     public State getState(long effectId) {
         try {
             PendingEffect entry = findEntry(effectId);
-            return entry == null ? State.EXECUTED : entry.state;
+            if (entry == null) {
+                return State.EXECUTED;
+            }
+            boolean mayHaveLostAttempt = PendingEffect.getFirstDueMillis(entry.stored) <= context.lossMillis;
+            return entry.state == State.NOT_ATTEMPTED && mayHaveLostAttempt ? State.ATTEMPTED : entry.state;
         } catch (RuntimeException error) {
             session.onStoreError(error);
             return State.ATTEMPTING; // This state alone promises nothing, and makes a repair ask again.

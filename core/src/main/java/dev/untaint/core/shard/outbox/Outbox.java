@@ -268,7 +268,12 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
 
     public void onChildWaiting(CallMessage.ChildWaiting waiting) {
         PendingSend entry = entries.get(waiting.childId());
-        if (entry != null && endDelivery(entry)) {
+        if (waiting.cause() == WaitCause.BELOW_WATERMARK) {
+            // Only a log that has lost the child's completion has it again. Its outcome is lost too.
+            if (entry != null && entry.dueMillis <= context.lossMillis) {
+                complete(entry, Outcome.OK, "");
+            }
+        } else if (entry != null && endDelivery(entry)) {
             SendRoute route = getRoute(entry);
             if (entry.waiting == null) {
                 route.backlog.onDeferred();

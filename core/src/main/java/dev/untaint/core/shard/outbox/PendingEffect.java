@@ -25,12 +25,16 @@ final class PendingEffect extends DueQueue.Entry {
     PendingEffect(StoredEffect stored) {
         super(
                 stored.emit().effectId(),
-                Ids.getTimeMillis(stored.emit().effectId()) + stored.emit().delayMillis(),
+                getFirstDueMillis(stored),
                 OVERHEAD_BYTES
                         + stored.emit().payload().length
                         + stored.key().length()
                         + stored.principal().length());
         this.stored = stored;
+    }
+
+    static long getFirstDueMillis(StoredEffect stored) {
+        return Ids.getTimeMillis(stored.emit().effectId()) + stored.emit().delayMillis();
     }
 
     /** Returns the effect whose entry in {@link Table#EFFECT} has {@code value}. */

@@ -156,6 +156,7 @@ public final class RepairFollower {
         if (directive != null && DIRECTIVE_ORDER.compare(next, directive) <= 0) {
             return;
         }
+        context.lossMillis = Math.max(context.lossMillis, next.lossMillis());
         host.onKeyDrain(next.layout().drain());
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();

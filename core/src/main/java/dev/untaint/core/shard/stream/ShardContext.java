@@ -28,6 +28,9 @@ public final class ShardContext {
     /** Why the log group has stopped, as its last message said; else empty. */
     public String groupStopReason = "";
 
+    /** What fell due up to this time may have run, in entries that the log has lost. It is 0 without a loss. */
+    public long lossMillis;
+
     private final long[] counts = new long[Counter.values().length];
     private long lastMessageId;
 

@@ -86,7 +86,7 @@ class LastWriterSearchTest {
         var selector = new Selector("attacker", 0, timeMillis, null, null);
         var closure = new Closure(1, 1, selector, batches, 0, history.getEndOffset());
         return new LastWriterSearch(
-                        new GroupClosure(0, topology, counting, closure, List.of(), false, 0), "ledger", "k", field)
+                        new GroupClosure(0, topology, counting, closure, List.of(), false, 0, 0), "ledger", "k", field)
                 .findWriter();
     }
 

@@ -97,7 +97,8 @@ public final class Report implements AutoCloseable {
     private Result<RowFile> getChangeRows(Function<ChangesSection, RowFile> getFile, boolean needsShards)
             throws InterruptedException {
         Result<ChangesSection> section = changes.getResult(POLL_TIMEOUT);
-        return new Result<>(getFile.apply(section.value), needsShards ? section.gaps : new ReportGaps());
+        return new Result<>(
+                getFile.apply(section.value), needsShards ? section.gaps : section.gaps.withoutUnresponsiveShards());
     }
 
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */

@@ -32,7 +32,8 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
             throws Exception {
         Worklist worklist = new Worklist(memory);
         ReportGaps gaps = new ReportGaps();
-        if (!addRepairEffects(groups, subject.repairId(), worklist, rows)) {
+        boolean hasExpired = !addRepairEffects(groups, subject.repairId(), worklist, rows, gaps);
+        if (hasExpired) {
             gaps.addReason("the records of repair " + subject.repairId()
                     + " have expired, so only the effects that were withheld within the retention are listed");
         }
@@ -43,17 +44,17 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                     }
                 });
         rows.finish();
-        if (!gaps.isEmpty() && rows.getRowCount() == 0) {
+        if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
         }
-        return new WorklistSection(worklist, rows, gaps);
+        return new WorklistSection(worklist, rows, gaps.withoutUnresponsiveShards());
     }
 
     /** Returns false if the repair's records have expired. */
-    private static boolean addRepairEffects(GroupCalls groups, long repairId, Worklist worklist, RowFile rows)
-            throws Exception {
+    private static boolean addRepairEffects(
+            GroupCalls groups, long repairId, Worklist worklist, RowFile rows, ReportGaps gaps) throws Exception {
         try {
-            GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.EFFECTS)
+            gaps.extractFrom(GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.EFFECTS))
                     .forEachRowBlock(block -> block.forEachLine(line -> {
                         ObjectNode row = Json.parseRow(line);
                         if (worklist.addEffect(getCategory(row), getEffectId(row))) {
