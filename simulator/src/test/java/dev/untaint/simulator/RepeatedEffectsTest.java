@@ -11,6 +11,8 @@ import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
@@ -73,6 +75,9 @@ class RepeatedEffectsTest {
 
         scenario.assertPromisesHold();
         assertThat(incidents.listExecutedPayloads()).containsExactly("pay");
+        assertThat(incidents.streamRecords(StreamRecord.Withheld.class))
+                .extracting(StreamRecord.Withheld::kind)
+                .containsExactly(WithheldKind.CHANGED_EFFECT);
     }
 
     @Test
@@ -219,7 +224,9 @@ class RepeatedEffectsTest {
     void worklistVersionStaysChangedWhenTheShardOfAWithheldEffectEnds(boolean restarts) {
         scenario.runCommand(USER, A, READ_FIRST, sendChild(B, DELAY_MILLIS, emitPayout("pay", 0)));
         incidents.runResubmission(incidents.runRepair(FIRST));
+        scenario.runFor(1_000);
         List<Object> cachedVersion = getWorklistVersion();
+        assertThat(incidents.listWorklistPayloads()).isEmpty();
         scenario.waitUntil(
                 "the effect is withheld",
                 () -> !incidents.listWorklistPayloads().isEmpty());

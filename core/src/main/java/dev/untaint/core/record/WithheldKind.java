@@ -1,6 +1,6 @@
 package dev.untaint.core.record;
 
-/** Why a resubmitted request, or a command that ran anew, did not execute an effect or a write. The ordinals are part of the format. */
+/** Why a resubmission or a new run did not execute an effect or a write. The ordinals are part of the format. */
 public enum WithheldKind {
     UNCHANGED_EFFECT,
     CHANGED_EFFECT,

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which emits of one step are executed, if earlier runs of its request have emitted effects. An earlier effect
- * is <b>consumed</b> by at most one emit of a run: one with its payload, or one that is executed in its place. Any other
- * emit that might repeat an effect goes on the worklist. Not thread-safe.
+ * is <b>consumed</b> by at most one emit of a run: one with its payload, or one that is executed in its place. Any
+ * other emit that might repeat an effect goes on the worklist. Not thread-safe.
  */
 public final class EffectRule {
     /** The type digest of an earlier effect whose type is not recorded. */
@@ -39,7 +39,7 @@ public final class EffectRule {
     /** Unconsumed, and not cancelled. */
     private final Map<Long, SequencedSet<PriorEffect>> attemptedByType = new HashMap<>();
 
-    /** {@code consumedById} has the effects that the run's earlier steps have paired, and whether they consumed them. */
+    /** {@code consumedById} has the effects that earlier steps of the run have paired: true if consumed. */
     public EffectRule(List<PriorEffect> effects, Map<Long, Boolean> consumedById) {
         for (PriorEffect effect : effects) {
             if (!consumedById.containsKey(effect.effectId())) {

@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Each emit of a request that no repair has undone has an effect of its own, with its key, type and payload. That effect
- * is on a worklist, or no repair has reversed it. {@link EffectInvariant} compares the latter with the outside world.
+ * Each emit of a request that no repair has undone has an effect of its own, with its key, type and payload. It is on a
+ * worklist, or no repair has reversed it. {@link EffectInvariant} compares the latter with the outside world.
  */
 final class SurvivingEmitInvariant implements Invariant {
     private record Content(String service, String key, String type, long payloadDigest) {

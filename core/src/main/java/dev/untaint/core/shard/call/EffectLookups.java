@@ -16,8 +16,8 @@ import java.util.TreeSet;
 
 /**
  * Holds a step back until {@link EmitPairing} can know all earlier effects of its request. A command that runs anew may
- * emit on other keys than its aborted runs did, so each of its steps first asks all shards of the service for the effects
- * on those. Owner thread only.
+ * emit on other keys than its aborted runs did, so each of its steps first asks all shards of the service for the
+ * effects on those. Owner thread only.
  */
 public final class EffectLookups {
     private static final long RESEND_MILLIS = 100;

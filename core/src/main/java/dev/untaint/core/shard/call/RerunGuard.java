@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps one call of a resubmitted request from overwriting later writes, and names its emits and sends. It belongs to the
- * holder of the key's lock. What it withholds is recorded in the same append as the step.
+ * Keeps one call of a resubmitted request from overwriting later writes, and names its emits and sends. It belongs to
+ * the holder of the key's lock. What it withholds is recorded in the same append as the step.
  */
 final class RerunGuard {
     private final Rerun rerun;

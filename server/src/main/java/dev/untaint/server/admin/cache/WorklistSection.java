@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A worklist, with the rows of its effects. */
 public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) {
-    /** Lists the withheld effects that need a sign-off, as rows of the list {@code effects}. It takes the repair's {@code epoch}. */
+    /** Lists the withheld effects of an {@code epoch} that need a sign-off, as rows of the list {@code effects}. */
     public static final String RESUBMISSION_PART = "resubmission/worklist";
 
     /** A delayed child can withhold an effect long after the repair, so such a row outlasts the repair's records. */
