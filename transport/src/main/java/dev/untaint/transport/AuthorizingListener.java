@@ -31,9 +31,6 @@ final class AuthorizingListener implements TransportListener {
 
     @Override
     public void onMessage(int senderNodeId, Message message) {
-        if (directory.isRemoved(senderNodeId)) {
-            return;
-        }
         if (policy.isPermitted(senderNodeId, message)) {
             delegate.onMessage(senderNodeId, message);
         } else if (Long.bitCount(++refusedCount) == 1) {

@@ -350,7 +350,7 @@ public final class Transport implements Network, AutoCloseable {
                 if (NodeIds.isLogNode(senderNodeId) && !NodeIds.isLogNode(nodeId)) {
                     directory.addReplacements(table);
                 }
-            } else if (current != null) {
+            } else if (current != null && !directory.isRemoved(senderNodeId)) {
                 current.listener().onMessage(senderNodeId, message);
             }
         } catch (RuntimeException e) {

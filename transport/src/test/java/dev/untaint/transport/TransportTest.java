@@ -9,11 +9,13 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
 import dev.untaint.core.message.StreamMessage.Fetch;
+import dev.untaint.core.placement.Member;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +122,20 @@ class TransportTest extends TransportTestBase {
         cluster = replaceLastShard("added", 0);
 
         assertRefused(replaceLastShard("s", PEER_COUNT - 1), PEER_COUNT - 1);
+    }
+
+    @Test
+    void dropsMessagesOfARemovedProcessOnItsOpenConnection() {
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
+        TestNode removed = startNode(0, TransportOptions.DEFAULT);
+        removed.send(1, 1, 0);
+        await().until(() -> receiver.receivedIds.contains(1L));
+
+        Member member = cluster.getServiceNodes().getFirst().toMember();
+        receiver.transport.getDirectory().putMember(member.withState(Member.State.REMOVED));
+        removed.send(1, 2, 0);
+
+        await().during(Duration.ofMillis(500)).until(() -> !receiver.receivedIds.contains(2L));
     }
 
     private ClusterFile replaceLastShard(String service, int index) {
