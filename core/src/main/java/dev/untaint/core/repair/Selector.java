@@ -1,5 +1,6 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
@@ -61,6 +62,25 @@ public record Selector(
 
     public boolean matches(RequestInfo request) {
         return matchesTerms(request) || includes(request);
+    }
+
+    /**
+     * Returns whether a child request matches although it was sent before the default start. It counts from its first
+     * step, at {@code startMillis}, as it does for the retention.
+     */
+    public boolean matchesDelayedChild(RequestInfo child, long startMillis) {
+        return Ids.getTimeMillis(child.id()) < defaultFromMillis
+                && startMillis - ClusterClock.MAX_SKEW_MILLIS >= defaultFromMillis
+                && new Selector(
+                                principal,
+                                fromMillis == defaultFromMillis ? 0 : fromMillis,
+                                toMillis,
+                                requestIds,
+                                traceIds,
+                                excludedIds,
+                                include,
+                                0)
+                        .matches(child);
     }
 
     public boolean includes(RequestInfo request) {

@@ -108,7 +108,9 @@ public final class GroupHistory {
                     && !visitedOffsets.add(stored.offset())) {
                 return;
             }
-            if (selector.matches(request) && (listedIds.add(request.id()) || step.input() != null)) {
+            boolean matches = selector.matches(request)
+                    || (step.childDueMillis() != 0 && selector.matchesDelayedChild(request, step.timeMillis()));
+            if (matches && (listedIds.add(request.id()) || step.input() != null)) {
                 visitor.visit(FoundRequest.ofStep(shard, step), findUndoingRepairId(request.id()));
             }
             for (Op op : step.ops()) {

@@ -3,9 +3,11 @@ package dev.untaint.core.trace.member;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.MemberBatch;
@@ -128,7 +130,7 @@ public final class MarkedSearch {
             return;
         }
         RequestInfo request = step.decodeRequest();
-        if (context.job.marks(request)) {
+        if (context.job.marks(request) || isDelayedChild(step, request)) {
             mark(request.id(), request.principal(), offset);
         }
         for (OpCursor op = step.rewindOps(); op.next(); ) {
@@ -141,6 +143,13 @@ public final class MarkedSearch {
     /** Adds the requests that {@link #checkStep} has noted to the closure. */
     void addMembers() {
         context.members.addFound(marked);
+    }
+
+    private boolean isDelayedChild(RecordView step, RequestInfo request) {
+        Selector selector = context.job.selector();
+        return step.isChildMarker()
+                && Ids.getTimeMillis(request.id()) < selector.defaultFromMillis()
+                && selector.matchesDelayedChild(request, ((StreamRecord.Step) step.decode()).timeMillis());
     }
 
     private boolean hasSelectedPrincipal(RecordView step) {
