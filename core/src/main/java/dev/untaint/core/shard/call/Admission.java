@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
@@ -17,6 +18,8 @@ import java.util.List;
  * deadline, unless it {@link Call#mustFinish}.
  */
 public final class Admission {
+    private static final long MAX_ID_LEAD_MILLIS = 5 * ClusterClock.MAX_SKEW_MILLIS;
+
     final WritePredictor writePredictor = new WritePredictor();
 
     private final CallComponents parts;
@@ -121,6 +124,15 @@ public final class Admission {
         }
     }
 
+    /** No selector could mark a command with such an id. A client's request gets its id from this shard. */
+    private boolean hasImplausibleId(Call call) {
+        long id = call.request.id();
+        return !call.query
+                && (id == Ids.NONE
+                        ? call.epoch != Call.NO_EPOCH
+                        : Ids.getTimeMillis(id) > context.getDueClockMillis() + MAX_ID_LEAD_MILLIS);
+    }
+
     private void retryStep(Call call) {
         if (!call.hasEnded()) {
             tryStep(call, context.getMonotonicMillis());
@@ -141,6 +153,12 @@ public final class Admission {
             }
         } else if (call.stepCount == 0 && !context.ownsKey(call.key)) {
             parts.runner.redirect(call, context.topology.followSplits(context.info.id(), call.key));
+        } else if (call.stepCount == 0 && hasImplausibleId(call)) {
+            parts.runner.abort(
+                    call,
+                    Outcome.UNAVAILABLE,
+                    "request id " + Ids.formatRequestId(call.request.id()) + " is 0, or more than " + MAX_ID_LEAD_MILLIS
+                            + " ms ahead of the cluster time");
         } else if (parts.handover.holdsCall(call)) {
             parked.add(call);
         } else if (isHeldChild(call)) {

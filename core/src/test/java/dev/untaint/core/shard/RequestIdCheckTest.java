@@ -1,0 +1,50 @@
+package dev.untaint.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard runs no command whose id a selector could not match. */
+class RequestIdCheckTest extends ShardFixture {
+    @ParameterizedTest
+    @ValueSource(longs = {Ids.NONE, -1_024, 1L << 62})
+    void refusesACallWithAnIdThatNoShardCanHaveCreated(long id) {
+        invoke(createRequest(id), 0, "k", "increment");
+        advance(100);
+        assertThat(takeMessage(CallMessage.Reply.class).outcome()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(getSteps()).isEmpty();
+    }
+
+    @Test
+    void runsAChildRequestOnlyOnceItsIdIsWithinTheClockSkew() {
+        long nowMillis = process.getWallMillis();
+        var delivery = new CallMessage.Deliver(
+                createRequest(Ids.create(nowMillis + 8_000, REMOTE, false, 0)),
+                0,
+                "k",
+                "increment",
+                NO_INPUT,
+                nowMillis,
+                0,
+                0,
+                null);
+        receiveFromRemote(delivery);
+        advance(7_000);
+        assertThat(getSteps()).isEmpty();
+
+        receiveFromRemote(delivery);
+        advance(100);
+        assertThat(getSteps()).hasSize(1);
+    }
+
+    private static RequestInfo createRequest(long id) {
+        return new RequestInfo(id, Ids.NONE, "mallory", TraceId.NONE);
+    }
+}
