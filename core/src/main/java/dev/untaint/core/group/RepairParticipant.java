@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * lasts for one term. A successor finds a prepared or committed repair in the log, and has no runs.
  */
 final class RepairParticipant {
+    private static final long FIRST_RETRY_MILLIS = 1_000;
+    private static final long MAX_RETRY_MILLIS = 32_000;
+
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
@@ -41,6 +44,7 @@ final class RepairParticipant {
     private Stamp feedRunId = Stamp.ZERO;
 
     private @Nullable TracerDriver feedDriver;
+    private long feedRetryMillis = FIRST_RETRY_MILLIS;
 
     /** The repair of a Prepare command that is proposed and not yet applied. */
     private @Nullable PreparedRepair preparing;
@@ -229,6 +233,15 @@ final class RepairParticipant {
             feedDriver = run != null
                     ? run.getDriver()
                     : fixed != null ? TracerDriver.createFrozen(term, fixed.closure()) : null;
+            feedRetryMillis = FIRST_RETRY_MILLIS;
+            sessions.forEach(ShardSession::discardFeed);
+        } else if (fixed != null
+                && preparing == null
+                && feedDriver != null
+                && feedDriver.hasBeenStoppedFor(feedRetryMillis)) {
+            // The repair cannot be cancelled any more, and the cause, such as a full disk, may have ended.
+            feedDriver = TracerDriver.createFrozen(term, fixed.closure());
+            feedRetryMillis = Math.min(2 * feedRetryMillis, MAX_RETRY_MILLIS);
             sessions.forEach(ShardSession::discardFeed);
         }
     }

@@ -141,6 +141,11 @@ final class TracerDriver {
         return failure.isEmpty() ? output.refusal() : failure;
     }
 
+    /** Returns whether the tracer refused the closure at least {@code durationMillis} ago. */
+    boolean hasBeenStoppedFor(long durationMillis) {
+        return !output.refusal().isEmpty() && term.node.getMonotonicMillis() - callEndMillis >= durationMillis;
+    }
+
     /** While feeds are paused, only a new one gets chunks. */
     void setFeedsPaused(boolean paused) {
         feedsPaused = paused;

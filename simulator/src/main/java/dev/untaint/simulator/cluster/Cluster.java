@@ -6,6 +6,7 @@ import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.SpillFile;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, logs and network of one simulation. The constructor starts every node. */
@@ -48,6 +50,7 @@ public final class Cluster {
     private final List<ShardNode> shardNodes = new ArrayList<>();
     private final List<String> earlyGrants = new ArrayList<>();
     private long retentionMillis;
+    private @Nullable Supplier<SpillFile> spillFiles;
 
     public Cluster(EventQueue events, ClusterOptions options, Function<SimulatedProcess, ServiceCode> serviceFactory) {
         this.events = events;
@@ -128,7 +131,7 @@ public final class Cluster {
                 clock,
                 retentionMillis,
                 MAX_CLOSURE_SIZE,
-                new MemoryBudget(TRACER_BUDGET_BYTES));
+                new MemoryBudget(TRACER_BUDGET_BYTES, spillFiles));
     }
 
     ServiceCode createServiceCode(SimulatedProcess process) {
@@ -150,6 +153,11 @@ public final class Cluster {
     /** A log node gets the new setting at its next start. */
     public void setRetentionMillis(long retentionMillis) {
         this.retentionMillis = retentionMillis;
+    }
+
+    /** Gives each log node a disk for spilling from its next start on. */
+    public void setSpillFiles(Supplier<SpillFile> spillFiles) {
+        this.spillFiles = spillFiles;
     }
 
     /** Includes the groups that have yet to join. */
