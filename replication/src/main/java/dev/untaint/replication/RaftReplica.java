@@ -58,7 +58,7 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
     /** Returns the disk space that {@link #repairRange} costs. */
     long getParityBytes();
 
-    /** Returns whether the state machine has applied all earlier terms than the present leader's, and is not suspended. */
+    /** Returns whether the state machine has applied all terms before the leader's, and is not suspended. */
     boolean isServing();
 
     /** Returns why the three replicas may have lost a committed entry, and so elect no leader; else an empty string. */

@@ -342,7 +342,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private boolean awaitVoteFloor() throws IOException {
         while (!guard.hasVoteFloor() && !lineage.isObsolete()) {
             stopReason = lineage.hasDiverged()
-                    ? "this disk holds another history than the other two replicas, which have stopped or have no later write"
+                    ? "this disk holds another history than the other two replicas, which have stopped or are older"
                     : "waiting for both other replicas, since this disk may be stale" + guard.getQueryFailure();
             if (!sleepUnlessClosed(POLL_INTERVAL_MILLIS)) {
                 return false;

@@ -201,8 +201,8 @@ final class GroupLeader {
 
     /**
      * Returns whether the sender has opened or appended to its stream in this term. A log loses nothing within a term,
-     * so that sender's claim of a loss is false, and must not stop the other services. In a log without steps, the sender
-     * may have got its disk back since.
+     * so that sender's claim of a loss is false, and must not stop the other services. In a log without steps, the
+     * sender may have got its disk back since.
      */
     private boolean hasExtendedStream(int shardId) {
         return term.state.getStream(shardId).writerEpoch() > 0

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * metadata group, and merges their tables. The metadata group's leader probes all nodes, and proposes the replacements.
  * A table takes effect only once it is fsynced. One thread at a time runs rounds, and any may read.
  *
- * <p>Any node's disk may be from an earlier cluster, so a {@link ReplacementVerifier} decides what is merged or dropped.
+ * <p>Any node's disk may be from an earlier cluster, so a {@link ReplacementVerifier} decides what counts.
  */
 public final class ReplacementMonitor implements AutoCloseable {
     public static final String REPORT_PATH = "/health/replica";
