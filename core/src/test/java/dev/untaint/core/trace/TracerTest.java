@@ -146,6 +146,35 @@ class TracerTest {
     }
 
     @Test
+    void lateMembersOfAHotFieldResendOnlyItsLastOperations() {
+        runAttack(step -> step.apply("list", 1).set("fee", 99));
+        RequestInfo earlyReader = cluster.createRequest(USER);
+        for (int index = 0; index < 60_000; index++) {
+            long argument = index;
+            cluster.runStep(
+                    index == 20_000 ? earlyReader : cluster.createRequest(USER),
+                    0,
+                    "key",
+                    step -> step.apply("list", argument));
+        }
+        TestRun run = TestRun.traceAttacker(cluster);
+        for (int round = 0; round < 10; round++) {
+            RequestInfo buyer = runUser(step -> step.apply("list", 2));
+            runUser(step -> step.apply("list", 3));
+            run.runRound();
+            int operationCount = run.getFeed(0).operationCount;
+            int evaluationCount = run.evaluationCount;
+            cluster.runStep(buyer, 0, "key", step -> step.get("fee"));
+            run.runRound();
+            assertThat(run.getFeed(0).operationCount - operationCount).isLessThan(10_000);
+            assertThat(run.evaluationCount - evaluationCount).isLessThanOrEqualTo(round == 0 ? 20 : 0);
+        }
+        cluster.runStep(earlyReader, 0, "key", step -> step.get("fee"));
+        cluster.commit(run.runRound());
+        OracleCheck.assertVerified(cluster);
+    }
+
+    @Test
     void addsAfterASurvivingOperationAreKept() {
         runUser(step -> step.set("field", 1));
         RequestInfo attack = runAttack(step -> step.add("field", 1));

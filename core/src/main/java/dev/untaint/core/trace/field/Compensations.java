@@ -118,7 +118,8 @@ public final class Compensations {
             timeline.sentEndOffset = 0;
             List<FeedItem.OperationCall> operations = new ArrayList<>();
             if (state.isSymbolic()) {
-                timeline.collectOperations(state.getPendingWrites().start(), Long.MAX_VALUE, operations);
+                timeline.collectOperations(
+                        state.getPendingWrites().start(), timeline.getResumeOffset(), Long.MAX_VALUE, operations);
             }
             changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, realBytes);
         }
@@ -245,10 +246,12 @@ public final class Compensations {
     private void writeOperations(int row, Timeline timeline, ChunkWriter chunk) {
         FoldState state = timeline.getResumeState();
         WritePosition start = state.getPendingWrites().start();
+        EvaluatedPrefix prefix = timeline.getPrefix();
         boolean extendsFeed = hasFlag(row, SENT) && start.offset() < timeline.sentEndOffset;
         List<FeedItem.OperationCall> operations = new ArrayList<>();
         timeline.sentEndOffset = timeline.collectOperations(
-                extendsFeed ? WritePosition.ofStep(timeline.sentEndOffset) : start,
+                extendsFeed ? WritePosition.ofStep(timeline.sentEndOffset) : prefix.getEnd(),
+                timeline.getResumeOffset(),
                 chunk.getRemainingBytes(),
                 operations);
         String key = timeline.name.getKey();
@@ -258,7 +261,7 @@ public final class Compensations {
                 extendsFeed
                         ? new FeedItem.Extension(key, field, timeline.getVersion(), operations, realBytes)
                         : new FeedItem.Compensation(
-                                key, field, timeline.getVersion(), state.getClean(), operations, realBytes));
+                                key, field, timeline.getVersion(), prefix.getValue(), operations, realBytes));
         setFlag(row, SENT, true);
         if (timeline.sentEndOffset < timeline.getResumeOffset()) {
             enqueue(row);

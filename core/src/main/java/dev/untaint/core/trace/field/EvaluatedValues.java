@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * covers the block's later writes, on the assumption that they survive. Not thread-safe.
  */
 final class EvaluatedValues {
-    private static final int MAX_REQUEST_BYTES = 256 << 10;
+
     private static final int ENTRY_BYTES = 160;
 
     /** {@code value} is null if an operation failed. */
@@ -69,13 +69,11 @@ final class EvaluatedValues {
             operations.add(call);
             results.add(start.writes().withWrites(position, operations.size()));
             operationBytes[0] += EventBlock.getValueBytes(call.argument());
-            return operationBytes[0] < MAX_REQUEST_BYTES;
+            return operationBytes[0] < PendingEvaluation.MAX_OPERATION_BYTES;
         });
         int firstIndex = (int) Math.min(target.count() - start.writes().count(), operations.size()) - 1;
-        var pending = new PendingEvaluation(
-                timeline.getShardId(),
-                new Evaluation(start.value(), operations, firstIndex),
-                operationBytes[0] + EventBlock.getValueBytes(start.value()));
+        var pending =
+                new PendingEvaluation(timeline.getShardId(), new Evaluation(start.value(), operations, firstIndex));
         request = new Request(
                 pending, state.getClean(), target, List.copyOf(results.subList(firstIndex, results.size())));
         return pending;

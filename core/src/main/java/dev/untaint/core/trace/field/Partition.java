@@ -257,13 +257,19 @@ public final class Partition implements MemberWrites.Visitor {
                 table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
                 isRetained);
         boolean awaitsNextWindow = suspendedOffset != Fold.COMPLETE && largeRecords.isWindowFull();
-        PendingEvaluation evaluation = fold.requestEvaluation(timeline);
+        PendingEvaluation evaluation = suspendedOffset == Fold.COMPLETE && context.job.evaluatesOperations()
+                ? timeline.extendPrefix()
+                : fold.requestEvaluation(timeline);
+        if (suspendedOffset == Fold.COMPLETE && evaluation != null) {
+            suspendedOffset = timeline.getResumeOffset();
+        }
         if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow || evaluation != null)) {
             timelines.put(row, timeline);
             isRetained = true;
         }
         timeline.isLoading = suspendedOffset != Fold.COMPLETE
                 && (awaitsNextWindow
+                        || evaluation != null
                         || timeline.evaluatedValues != null
                         || fold.needsParallelLoad()
                         || !fold.hasBudget());

@@ -1,10 +1,14 @@
 package dev.untaint.core.trace.field;
 
 import dev.untaint.core.repair.Evaluation;
+import dev.untaint.core.trace.fold.EventBlock;
 import org.jspecify.annotations.Nullable;
 
 /** An evaluation for which a fold waits. The tracer's caller completes it between two calls. */
 public final class PendingEvaluation {
+    /** The operations of one evaluation end after this many bytes. */
+    static final int MAX_OPERATION_BYTES = 256 << 10;
+
     public final int shardId;
     public final Evaluation evaluation;
 
@@ -13,10 +17,13 @@ public final class PendingEvaluation {
 
     private Evaluation.@Nullable Result result;
 
-    PendingEvaluation(int shardId, Evaluation evaluation, long byteCount) {
+    PendingEvaluation(int shardId, Evaluation evaluation) {
         this.shardId = shardId;
         this.evaluation = evaluation;
-        this.byteCount = byteCount;
+        byteCount = EventBlock.getValueBytes(evaluation.base())
+                + evaluation.operations().stream()
+                        .mapToLong(call -> EventBlock.getValueBytes(call.argument()))
+                        .sum();
     }
 
     public void setResult(Evaluation.Result result) {

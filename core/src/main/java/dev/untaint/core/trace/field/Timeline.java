@@ -34,6 +34,11 @@ final class Timeline {
     /** Present while the fold of a block has needed evaluations, and is not complete. */
     @Nullable EvaluatedValues evaluatedValues;
 
+    private @Nullable EvaluatedPrefix prefix;
+
+    /** The first step that the feed had when it was removed, since the last complete fold. */
+    private long resentOffset = Long.MAX_VALUE;
+
     private final EarlierClosures earlierClosures;
     private long startOffset;
     private long recordCount;
@@ -51,7 +56,13 @@ final class Timeline {
             startOffset = cleanOffset;
             resumeIndex = 0;
         }
-        sentEndOffset = offset < sentEndOffset ? 0 : sentEndOffset;
+        if (offset < sentEndOffset) {
+            sentEndOffset = 0;
+            resentOffset = offset;
+        } else if (resentOffset != Long.MAX_VALUE) {
+            resentOffset = Math.min(resentOffset, offset);
+        }
+        prefix = prefix != null && prefix.dependsOn(offset) ? null : prefix;
         int blockIndex = findBlock(offset);
         if (blockIndex < blocks.size() && blocks.get(blockIndex).fromOffset <= offset) {
             EventBlock block = blocks.get(blockIndex);
@@ -63,6 +74,30 @@ final class Timeline {
                 resumeIndex = Math.min(resumeIndex, blockIndex);
             }
         }
+    }
+
+    /** Returns the prefix of the symbolic value of a complete fold, which may be empty. */
+    EvaluatedPrefix getPrefix() {
+        FoldState state = getResumeState();
+        if (prefix == null || !prefix.isPrefixOf(state)) {
+            prefix = new EvaluatedPrefix(state);
+        }
+        return prefix;
+    }
+
+    /** Requires a complete fold. Returns what a shard must evaluate before the compensation is sent again, or null. */
+    @Nullable PendingEvaluation extendPrefix() {
+        long removedOffset = resentOffset;
+        resentOffset = Long.MAX_VALUE;
+        if (!getResumeState().isSymbolic() || !getResumeState().isDirty()) {
+            prefix = null;
+        } else if (removedOffset != Long.MAX_VALUE || prefix != null) {
+            if (removedOffset != Long.MAX_VALUE) {
+                getPrefix().setTarget(blocks, removedOffset);
+            }
+            return getPrefix().advance(this);
+        }
+        return null;
     }
 
     /** Frees the events of the folded blocks but the last, which the tail of the history extends. */
@@ -175,16 +210,16 @@ final class Timeline {
     }
 
     /**
-     * Adds the surviving adds and operations from {@code from}, in whole steps, until they have about {@code maxBytes}.
+     * Adds the surviving adds and operations from {@code from} to {@code toOffset}, in whole steps, until they have about {@code maxBytes}.
      *
-     * @return the offset at which to continue, which is the resume offset if none is left
+     * @return the offset at which to continue, which is {@code toOffset} if none is left
      */
-    long collectOperations(WritePosition from, long maxBytes, List<FeedItem.OperationCall> operations) {
+    long collectOperations(WritePosition from, long toOffset, long maxBytes, List<FeedItem.OperationCall> operations) {
         long[] byteCount = {0};
-        long[] nextOffset = {getResumeOffset()};
+        long[] nextOffset = {toOffset};
         visitSurvivingUpdates(from, blocks.size(), (position, call) -> {
-            if (byteCount[0] >= maxBytes && position.ordinal() == 0) {
-                nextOffset[0] = position.offset();
+            if (position.offset() >= toOffset || (byteCount[0] >= maxBytes && position.ordinal() == 0)) {
+                nextOffset[0] = Math.min(position.offset(), toOffset);
                 return false;
             }
             operations.add(call);
