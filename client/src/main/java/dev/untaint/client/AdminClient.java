@@ -6,6 +6,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.http.ProbedCalls;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,8 +36,9 @@ import tools.jackson.databind.JsonNode;
 /**
  * A client of the admin API. Thread-safe.
  *
- * <p>A call that gets 503 or no response is sent to the next admin URL, until the retry timeout. That is safe because
- * a repeated call changes nothing more. A 202 is polled without a timeout.
+ * <p>A call that gets 503 or no response is sent to the next admin URL, until the retry timeout. A node that stops
+ * answering health checks counts as giving no response, and such nodes do not end a call before every URL was tried.
+ * An attempt at a change that is delayed past another change has no effect. A 202 is polled without a timeout.
  * A list that breaks off midway is not retried, since its consumer has seen a part of it.
  * Any failure is an {@link ApiException}.
  */
@@ -45,6 +46,7 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(6);
     private static final Duration LIST_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -289,11 +291,12 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public JsonNode post(String path, Object body) throws InterruptedException {
-        return call("POST", path, body, CALL_TIMEOUT);
+        // A loss is accepted also while the audit log is unavailable.
+        return path.endsWith("/accept-loss") ? call("POST", path, body, CALL_TIMEOUT) : sendChange("POST", path, body);
     }
 
     public void delete(String path) throws InterruptedException {
-        call("DELETE", path, null, CALL_TIMEOUT);
+        sendChange("DELETE", path, null);
     }
 
     /** Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. */
@@ -323,7 +326,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** As {@link #openList}, with the headers. */
     public HttpResponse<InputStream> openListResponse(String path) throws InterruptedException {
-        return send("GET", path, null, LIST_TIMEOUT);
+        return send("GET", path, null, LIST_TIMEOUT, Map.of());
     }
 
     @Override
@@ -331,28 +334,48 @@ public final class AdminClient implements AutoCloseable {
         http.shutdownNow();
     }
 
+    /** The coordinator refuses an attempt with 412 if it has accepted a change since the sequence was read. */
+    private JsonNode sendChange(String method, String path, @Nullable Object body) throws InterruptedException {
+        while (true) {
+            String sequence = get("/v1/audit-sequence").path("sequence").asString();
+            try {
+                return readJson(path, send(method, path, body, CALL_TIMEOUT, Map.of("Untaint-Audit-Sequence", sequence)));
+            } catch (ApiException e) {
+                if (e.getStatus() != HttpURLConnection.HTTP_PRECON_FAILED) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     private JsonNode call(String method, String path, @Nullable Object body, Duration timeout)
             throws InterruptedException {
-        try (InputStream response = send(method, path, body, timeout).body()) {
-            return Json.MAPPER.readTree(response.readAllBytes());
+        return readJson(path, send(method, path, body, timeout, Map.of()));
+    }
+
+    private static JsonNode readJson(String path, HttpResponse<InputStream> response) {
+        try (InputStream body = response.body()) {
+            return Json.MAPPER.readTree(body.readAllBytes());
         } catch (IOException e) {
             throw new ApiException("the response to " + path + " is incomplete", e);
         }
     }
 
-    private HttpResponse<InputStream> send(String method, String path, @Nullable Object body, Duration timeout)
+    private HttpResponse<InputStream> send(
+            String method, String path, @Nullable Object body, Duration timeout, Map<String, String> headers)
             throws InterruptedException {
         Instant deadline = Instant.now().plus(retryTimeout);
-        while (true) {
+        for (int attemptCount = 1; ; attemptCount++) {
             int index = urlIndex.get();
             try {
-                return sendOnce(method, urls.get(index).resolve(path), body, timeout);
+                return sendOnce(method, urls.get(index).resolve(path), body, timeout, headers);
             } catch (ApiException e) {
-                boolean retriable = e.getStatus() == ApiException.NO_RESPONSE
-                        || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
+                boolean unanswered = e.getStatus() == ApiException.NO_RESPONSE;
+                boolean retriable = unanswered || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
+                boolean expired = Instant.now().isAfter(deadline) && (!unanswered || attemptCount >= urls.size());
                 if (e.getStatus() == HttpURLConnection.HTTP_ACCEPTED) {
                     deadline = Instant.now().plus(retryTimeout); // The server is computing the result.
-                } else if (!retriable || Instant.now().isAfter(deadline)) {
+                } else if (!retriable || expired) {
                     throw e;
                 }
             }
@@ -361,10 +384,12 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    private HttpResponse<InputStream> sendOnce(String method, URI url, @Nullable Object body, Duration timeout)
+    private HttpResponse<InputStream> sendOnce(
+            String method, URI url, @Nullable Object body, Duration timeout, Map<String, String> headers)
             throws InterruptedException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
+        headers.forEach(request::header);
         if (body == null) {
             request.method(method, BodyPublishers.noBody());
         } else if (body instanceof GzipBody(byte[] bytes)) {
@@ -374,7 +399,7 @@ public final class AdminClient implements AutoCloseable {
                     .method(method, BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
         }
         try {
-            HttpResponse<InputStream> response = http.send(request.build(), BodyHandlers.ofInputStream());
+            HttpResponse<InputStream> response = ProbedCalls.sendRequest(http, request.build(), PROBE_TIMEOUT);
             if (response.statusCode() == HttpURLConnection.HTTP_OK) {
                 return response;
             }

@@ -2,20 +2,25 @@ package dev.untaint.client;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ServiceNodeConfig;
+import dev.untaint.config.http.ProbedCalls;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +28,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +36,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses
- * the connection. Only {@link #callIdempotently} repeats a call that may have arrived. Thread-safe.
+ * the connection or has recently not responded. Only {@link #callIdempotently} repeats a call that may have arrived. Thread-safe.
  */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** For this long after a timeout, a process is the last one to be tried. */
+    private static final Duration UNRESPONSIVE_PERIOD = Duration.ofSeconds(10);
+
     private static final long MIN_BACKOFF_MILLIS = 50;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
     private static final int TOO_MANY_REQUESTS = 429;
@@ -42,9 +54,10 @@ public final class ServiceClient implements AutoCloseable {
     private final ServiceNodeConfig firstNode;
     private final Map<String, List<ServiceNodeConfig>> nodesByService;
     private final Topology topology;
+    private final Map<String, Long> timeoutNanosByAddress = new ConcurrentHashMap<>();
 
     public ServiceClient(ClusterFile cluster) {
-        this.http = HttpClients.createIngressBuilder(cluster).build();
+        this.http = HttpClients.createIngressBuilder(cluster).connectTimeout(CONNECT_TIMEOUT).build();
         this.firstNode = cluster.getServiceNodes().getFirst();
         this.nodesByService = cluster.getServiceNodes().stream()
                 .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
@@ -66,9 +79,10 @@ public final class ServiceClient implements AutoCloseable {
         List<URI> urls = listUrls(service, key, handler);
         for (int index = 0; ; index++) {
             try {
-                return post(createRequest(urls.get(index), principal, body).build());
+                return post(createRequest(urls.get(index), principal, body).build(), false);
             } catch (ApiException e) {
-                if (!(e.getCause() instanceof ConnectException) || index == urls.size() - 1) {
+                boolean unsent = e.getCause() instanceof ConnectException || e.getCause() instanceof HttpConnectTimeoutException;
+                if (!unsent || index == urls.size() - 1) {
                     throw e;
                 }
             }
@@ -78,6 +92,7 @@ public final class ServiceClient implements AutoCloseable {
     /**
      * Calls a command with an {@code Idempotency-Key}, so that it runs at most once. After a status of 429, 500 or 503,
      * or without a response, the call is repeated on the service's next process, until {@code retryTimeout} has passed.
+     * An attempt ends early if its process does not answer a health check within 3 s.
      * It may be repeated with the same key and {@code body} for 24 hours.
      *
      * @throws ApiException if no attempt had another result; the command may have run, whatever its status is
@@ -100,7 +115,7 @@ public final class ServiceClient implements AutoCloseable {
             try {
                 CallResponse response = post(createRequest(urls.get(attempt % urls.size()), principal, body)
                         .header("Idempotency-Key", idempotencyKey)
-                        .build());
+                        .build(), true);
                 boolean repeatable = response.status() == TOO_MANY_REQUESTS
                         || response.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR;
                 return repeatable ? response.requireSuccess() : response;
@@ -122,14 +137,20 @@ public final class ServiceClient implements AutoCloseable {
         }
     }
 
-    /** The home process of the key's shard is first. */
+    /** The home process of the key's shard is first, unless it has recently timed out. */
     private List<URI> listUrls(String service, String key, String handler) {
         ShardInfo owner = topology.findOwner(service, key);
         List<ServiceNodeConfig> nodes = new ArrayList<>(nodesByService.getOrDefault(service, List.of(firstNode)));
         Collections.rotate(nodes, owner == null ? 0 : -owner.index());
         String path =
                 Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
-        return nodes.stream().map(node -> node.httpUrl().resolve(path)).toList();
+        Map<Boolean, List<URI>> urls = nodes.stream().map(node -> node.httpUrl().resolve(path)).collect(partitioningBy(this::isUnresponsive));
+        return Stream.of(false, true).flatMap(unresponsive -> urls.getOrDefault(unresponsive, List.of()).stream()).toList();
+    }
+
+    private boolean isUnresponsive(URI url) {
+        Long timeoutNanos = timeoutNanosByAddress.get(url.getAuthority());
+        return timeoutNanos != null && System.nanoTime() - timeoutNanos < UNRESPONSIVE_PERIOD.toNanos();
     }
 
     private static HttpRequest.Builder createRequest(URI url, String principal, String body) {
@@ -140,11 +161,19 @@ public final class ServiceClient implements AutoCloseable {
                 .POST(BodyPublishers.ofString(UrlPaths.requireUnicode(body)));
     }
 
-    private CallResponse post(HttpRequest request) throws InterruptedException {
+    /** Only a {@code repeatable} call is abandoned when its process stalls, since any other could still succeed. */
+    private CallResponse post(HttpRequest request, boolean repeatable) throws InterruptedException {
         try {
-            HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
-            return new CallResponse(response.statusCode(), response.headers(), Json.MAPPER.readTree(response.body()));
+            HttpResponse<InputStream> response = repeatable
+                    ? ProbedCalls.sendRequest(http, request, PROBE_TIMEOUT)
+                    : http.send(request, BodyHandlers.ofInputStream());
+            try (InputStream body = response.body()) {
+                return new CallResponse(response.statusCode(), response.headers(), Json.MAPPER.readTree(body.readAllBytes()));
+            }
         } catch (IOException e) {
+            if (e instanceof HttpTimeoutException) {
+                timeoutNanosByAddress.put(request.uri().getAuthority(), System.nanoTime());
+            }
             throw new ApiException("no response from " + request.uri(), e);
         }
     }

@@ -8,17 +8,22 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class AdminClientTest {
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+    private final AtomicInteger auditSequence = new AtomicInteger();
 
     @AfterEach
     void stopServers() {
@@ -59,6 +64,33 @@ class AdminClientTest {
         }
     }
 
+    @Test
+    void repeatsAChangeWithTheNewSequenceAfter412() throws Exception {
+        URI url = startServer(200, "{}", 0);
+        List<String> sequences = new CopyOnWriteArrayList<>();
+        servers.getFirst().createContext("/v1/containments/lift", exchange -> {
+            sequences.add(exchange.getRequestHeaders().getFirst("Untaint-Audit-Sequence"));
+            exchange.sendResponseHeaders(sequences.size() == 1 ? 412 : 200, -1);
+            exchange.close();
+        });
+        try (AdminClient admin = createClient(url)) {
+            admin.post("/v1/containments/lift", Map.of("principal", "mallory"));
+        }
+        assertThat(sequences).containsExactly("1", "2");
+    }
+
+    @Test
+    @Timeout(60)
+    void leavesAPausedNodeAlsoAfterTheRetryTimeout() throws Exception {
+        try (var paused = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"));
+                var admin = new AdminClient(
+                        List.of(URI.create("http://127.0.0.1:" + paused.getLocalPort()), startServer(200, "{}\n", 0)),
+                        "token",
+                        Duration.ofSeconds(1))) {
+            assertThat(admin.getList("/v1/repairs")).hasSize(1);
+        }
+    }
+
     private static AdminClient createClient(URI... urls) {
         return new AdminClient(List.of(urls), "token", Duration.ofSeconds(10));
     }
@@ -71,6 +103,11 @@ class AdminClientTest {
             exchange.getResponseBody().write(body.getBytes(UTF_8));
             exchange.getResponseBody().flush();
             exchange.getResponseBody().close();
+        });
+        server.createContext("/v1/audit-sequence", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(("{\"sequence\": " + auditSequence.incrementAndGet() + "}").getBytes(UTF_8));
+            exchange.close();
         });
         server.start();
         servers.add(server);

@@ -30,6 +30,11 @@ final class RawAdminCall implements AutoCloseable {
         socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** To the server, this is the same as a closed connection. */
+    void closeOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
     /** Returns all that arrives until the connection ends. */
     String readResponse() throws IOException {
         return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);

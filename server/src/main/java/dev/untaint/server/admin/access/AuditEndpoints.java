@@ -11,6 +11,7 @@ import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.admin.routing.Routing;
+import dev.untaint.server.admin.routing.StaleCalls;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -47,6 +48,7 @@ public final class AuditEndpoints {
                 "/v1/audit",
                 routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listEntries),
                 QueryCheck.acceptList(FILTERS));
+        routes.get("/v1/audit-sequence", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::respondWithSequence));
         routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
         routes.beforeMatched("/v1/history", context -> recordClusterExport(context, "history"));
         for (String list : List.of("requests", "key-history")) {
@@ -85,6 +87,11 @@ public final class AuditEndpoints {
         Export export = Json.readBody(context, Export.class);
         local.submitAs(export.actor, AuditEntry.EXPORT, export.target, export.list, new MetadataCommand.Barrier());
         Json.respond(context, Map.of());
+    }
+
+    private void respondWithSequence(Context context) {
+        long sequence = local.readCoordinator(coordinator -> StaleCalls.getLastSequence(coordinator.getAdminRecords()));
+        Json.respond(context, Json.createObject().put("sequence", sequence));
     }
 
     private void listEntries(Context context) throws Exception {

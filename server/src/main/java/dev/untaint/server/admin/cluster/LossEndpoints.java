@@ -8,6 +8,7 @@ import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.StaleCalls;
 import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -49,6 +50,7 @@ public final class LossEndpoints {
                     ? ApiException.createConflict(message)
                     : ApiException.createUnavailable(message + ": " + problem);
         }
+        StaleCalls.requireConnectedClient(context);
         String actor = AccessControl.getIdentity(context).name();
         try {
             replicas.getLosses()

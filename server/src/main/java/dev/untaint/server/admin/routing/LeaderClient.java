@@ -2,10 +2,12 @@ package dev.untaint.server.admin.routing;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.http.ProbedCalls;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,13 +72,16 @@ public final class LeaderClient implements AutoCloseable {
     /** Sends the call of {@code context} to the leader of {@code group}, and relays the response. */
     public void forward(Context context, int group, Duration timeout) throws IOException {
         String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
-        HttpResponse<InputStream> response = send(
-                Map.of(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION))),
-                group,
-                context.method().name(),
-                target,
-                context.bodyAsBytes(),
-                timeout);
+        Map<String, String> headers = new HashMap<>();
+        headers.put(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION)));
+        String sequence = context.header(StaleCalls.SEQUENCE_HEADER);
+        if (sequence != null) {
+            headers.put(StaleCalls.SEQUENCE_HEADER, sequence);
+        }
+        Runnable beforeAttempt =
+                context.method().equals(HandlerType.GET) ? () -> {} : () -> StaleCalls.requireConnectedClient(context);
+        HttpResponse<InputStream> response =
+                send(headers, group, context.method().name(), target, context.bodyAsBytes(), timeout, beforeAttempt);
         try (InputStream body = response.body()) {
             context.status(response.statusCode());
             response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
@@ -126,7 +132,7 @@ public final class LeaderClient implements AutoCloseable {
             Duration timeout)
             throws IOException {
         byte[] encoded = request == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(request);
-        HttpResponse<InputStream> response = send(headers, group, method, target, encoded, timeout);
+        HttpResponse<InputStream> response = send(headers, group, method, target, encoded, timeout, () -> {});
         if (response.statusCode() == HttpStatus.OK.getCode()) {
             return response.body();
         }
@@ -143,11 +149,12 @@ public final class LeaderClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(
-            Map<String, String> headers, int group, String method, String target, byte[] body, Duration timeout) {
+            Map<String, String> headers, int group, String method, String target, byte[] body, Duration timeout, Runnable beforeAttempt) {
         List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
         int first = leaderReplicas.getOrDefault(group, 0);
         List<String> failures = new ArrayList<>();
         for (int count = 0; count < replicas.size(); count++) {
+            beforeAttempt.run();
             LogNodeConfig node = replicas.get((first + count) % replicas.size());
             HttpRequest.Builder request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
                     .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
@@ -155,7 +162,7 @@ public final class LeaderClient implements AutoCloseable {
                     .timeout(timeout);
             headers.forEach(request::header);
             try {
-                HttpResponse<InputStream> response = http.send(request.build(), _ -> createBodySubscriber(node));
+                HttpResponse<InputStream> response = ProbedCalls.sendRequest(http, request.build(), LONG_TIMEOUT);
                 if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
                     leaderReplicas.put(group, node.replica());
                     return response;
@@ -177,16 +184,6 @@ public final class LeaderClient implements AutoCloseable {
         }
         String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
         throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
-    }
-
-    private HttpResponse.BodySubscriber<InputStream> createBodySubscriber(LogNodeConfig node) {
-        ProbedBody.Probe probe = () -> http.send(
-                HttpRequest.newBuilder(node.adminUrl().resolve("/health/live"))
-                        .timeout(LONG_TIMEOUT)
-                        .build(),
-                HttpResponse.BodyHandlers.discarding());
-        return HttpResponse.BodySubscribers.mapping(
-                HttpResponse.BodySubscribers.ofInputStream(), body -> new ProbedBody(body, node.name(), probe));
     }
 
     @Override

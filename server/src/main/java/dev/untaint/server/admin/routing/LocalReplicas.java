@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.routing;
 
+import dev.untaint.core.coordinator.AdminRecords;
 import dev.untaint.core.coordinator.AdminToken;
 import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.CommandResult;
@@ -116,7 +117,15 @@ public final class LocalReplicas {
 
     /** Returns the id of the repair that {@code command} concerned, or throws its error. */
     public long submit(MetadataCommand command) {
-        CommandResult outcome = call(result -> getConfirmedCoordinator().submit(command, result::complete));
+        return submitIfValid(command, _ -> {});
+    }
+
+    private long submitIfValid(MetadataCommand command, Consumer<AdminRecords> check) {
+        CommandResult outcome = call(result -> {
+            Coordinator coordinator = getConfirmedCoordinator();
+            check.accept(coordinator.getAdminRecords());
+            coordinator.submit(command, result::complete);
+        });
         return switch (outcome) {
             case CommandResult.Accepted(long repairId) -> repairId;
             case CommandResult.NotFound(String message) -> throw ApiException.createNotFound(message);
@@ -129,12 +138,20 @@ public final class LocalReplicas {
     public long submit(Context context, String action, String target, String details, MetadataCommand command) {
         // A client can delay its body, and so its command, until after the revocation of its token.
         AccessControl.requireUnrevoked(context, listTokens());
-        return submitAs(AccessControl.getIdentity(context).name(), action, target, details, command);
+        StaleCalls.requireConnectedClient(context);
+        return submitIfValid(
+                addAuditEntry(AccessControl.getIdentity(context).name(), action, target, details, command),
+                StaleCalls.createSequenceCheck(context));
     }
 
     public long submitAs(String actor, String action, String target, String details, MetadataCommand command) {
+        return submit(addAuditEntry(actor, action, target, details, command));
+    }
+
+    private MetadataCommand addAuditEntry(
+            String actor, String action, String target, String details, MetadataCommand command) {
         var audited = new AuditEntry.Action(getClusterTimeMillis(), actor, action, truncate(target), truncate(details));
-        return submit(new MetadataCommand.Audited(audited, MetadataCommand.CODEC.encode(command)));
+        return new MetadataCommand.Audited(audited, MetadataCommand.CODEC.encode(command));
     }
 
     private static String truncate(String text) {

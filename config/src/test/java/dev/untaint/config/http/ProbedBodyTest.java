@@ -1,4 +1,4 @@
-package dev.untaint.server.admin.routing;
+package dev.untaint.config.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;

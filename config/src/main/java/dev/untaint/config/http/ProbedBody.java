@@ -1,8 +1,7 @@
-package dev.untaint.server.admin.routing;
+package dev.untaint.config.http;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +9,6 @@ import org.jspecify.annotations.Nullable;
  * because a scan may send nothing for minutes. So while a read blocks, the node is probed. One thread reads at a time.
  */
 final class ProbedBody extends InputStream {
-    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
-
-    interface Probe {
-        /** Throws {@link IOException} unless the node answers. */
-        void run() throws IOException, InterruptedException;
-    }
-
     private final InputStream body;
     private final String nodeName;
     private final Probe probe;
@@ -39,7 +31,7 @@ final class ProbedBody extends InputStream {
         if (body.available() > 0) {
             return readUnlessFailed(target, offset, length);
         }
-        Thread prober = Thread.startVirtualThread(this::probeUntilInterrupted);
+        Thread prober = probe.startThread(this::closeAfterFailure);
         try {
             return readUnlessFailed(target, offset, length);
         } finally {
@@ -71,21 +63,12 @@ final class ProbedBody extends InputStream {
         }
     }
 
-    private void probeUntilInterrupted() {
+    private void closeAfterFailure(IOException failure) {
+        probeFailure = failure;
         try {
-            while (true) {
-                Thread.sleep(PROBE_INTERVAL);
-                probe.run();
-            }
-        } catch (InterruptedException _) {
-            // The read has returned.
-        } catch (IOException failure) {
-            probeFailure = failure;
-            try {
-                body.close();
-            } catch (IOException error) {
-                failure.addSuppressed(error);
-            }
+            body.close();
+        } catch (IOException error) {
+            failure.addSuppressed(error);
         }
     }
 }

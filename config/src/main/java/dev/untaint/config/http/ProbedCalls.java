@@ -1,0 +1,53 @@
+package dev.untaint.config.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/** Makes HTTP calls that may take minutes on a live node, and fail within seconds on one that is paused or cut off. */
+public final class ProbedCalls {
+    private ProbedCalls() {}
+
+    /**
+     * Sends {@code request}. The call, or a read of its body, throws {@link IOException} once the node has not answered
+     * a health check within {@code probeTimeout}. The connection is then closed.
+     */
+    public static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Duration probeTimeout)
+            throws IOException, InterruptedException {
+        String address = request.uri().getAuthority();
+        Probe probe = () -> http.send(
+                HttpRequest.newBuilder(request.uri().resolve("/health/live"))
+                        .timeout(probeTimeout)
+                        .build(),
+                BodyHandlers.discarding());
+        FutureTask<HttpResponse<InputStream>> call = new FutureTask<>(() -> http.send(
+                request,
+                _ -> BodySubscribers.<InputStream, InputStream>mapping(
+                        BodySubscribers.ofInputStream(), body -> new ProbedBody(body, address, probe))));
+        Thread.startVirtualThread(call);
+        Thread prober = probe.startThread(_ -> call.cancel(true));
+        try {
+            return call.get();
+        } catch (CancellationException _) {
+            throw new HttpTimeoutException(address + " does not answer its health check");
+        } catch (ExecutionException error) {
+            throw switch (error.getCause()) {
+                case IOException cause -> cause;
+                case RuntimeException cause -> throw cause;
+                case null, default -> new IOException(error);
+            };
+        } finally {
+            prober.interrupt();
+            call.cancel(true);
+        }
+    }
+}
