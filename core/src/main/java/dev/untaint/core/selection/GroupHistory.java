@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -87,13 +88,14 @@ public final class GroupHistory {
                 .orElse(NO_REPAIR);
     }
 
+    /** Returns the closure of the repair of {@code epoch}, unless it has expired. */
+    public Optional<Closure> findClosure(int epoch) {
+        return closures.stream().filter(closure -> closure.epoch() == epoch).findFirst();
+    }
+
     /** Returns the {@link Closure#cutoverMillis} of the repair of {@code epoch}, or 0 if it is unknown. */
     long findCutoverMillis(int epoch) {
-        return closures.stream()
-                .filter(closure -> closure.epoch() == epoch)
-                .mapToLong(Closure::cutoverMillis)
-                .findFirst()
-                .orElse(0);
+        return findClosure(epoch).map(Closure::cutoverMillis).orElse(0L);
     }
 
     /** Visits the requests that match, each at least once, and once with its root call if that is in this group. */
