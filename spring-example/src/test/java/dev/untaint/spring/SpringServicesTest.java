@@ -1,5 +1,6 @@
 package dev.untaint.spring;
 
+import org.springframework.web.client.HttpServerErrorException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -98,9 +99,11 @@ class SpringServicesTest {
         assertThat(headers.get(1)).startsWith("00-" + TRACE_ID + "-");
 
         for (String context :
-                List.of(headers.getFirst(), "1." + UUID.randomUUID(), "99." + UUID.randomUUID(), "text")) {
+                List.of(headers.getFirst(), "1." + UUID.randomUUID(), "text")) {
             assertRefused(sellers.post().uri("/sellers/bob/credits").header("Untaint-Context", context));
         }
+        // A process that has just joined is not known yet either, and its child requests must not fail.
+        assertRefused(sellers.post().uri("/sellers/bob/credits").header("Untaint-Context", "99." + UUID.randomUUID()), HttpServerErrorException.ServiceUnavailable.class);
         assertRefused(sellers.post().uri("/sellers/bob/credits"));
         assertRefused(RestClient.create()
                 .post()
@@ -109,11 +112,15 @@ class SpringServicesTest {
     }
 
     private static void assertRefused(RestClient.RequestBodySpec request) {
+        assertRefused(request, HttpClientErrorException.BadRequest.class);
+    }
+
+    private static void assertRefused(RestClient.RequestBodySpec request, Class<?> expectedType) {
         assertThatThrownBy(() -> request.contentType(MediaType.APPLICATION_JSON)
                         .body(1_000)
                         .retrieve()
                         .toBodilessEntity())
-                .isInstanceOf(HttpClientErrorException.BadRequest.class);
+                .isInstanceOf(expectedType);
     }
 
     private static void setRate(String user, String sellerId, long percent) {

@@ -27,7 +27,8 @@ class UnknownMembersTest {
             {'first':{'count':1,'gift':true}}         | {}                       | {}
             {'owner':'a'}                             | {}                       | {}
             {'user':'a','tip':1}                      | {}                       | {'tip':1}
-            {'byName':{'a':{'count':1,'x':1},'b':{}}} | {'byName':{'a':{'count':2}}} | {'byName':{'a':{'count':2,'x':1}}}
+            {'byName':{'a':{'count':1,'x':1},'b':{}}} | {'byName':{'a':{'count':2}}} \
+                | {'byName':{'a':{'count':2,'x':1}}}
             {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':2},{'count':3}]} \
                 | {'lines':[{'count':2,'x':2},{'count':3}]}
             {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':1},{'count':5}]} \
