@@ -339,7 +339,8 @@ public final class AdminClient implements AutoCloseable {
         while (true) {
             String sequence = get("/v1/audit-sequence").path("sequence").asString();
             try {
-                return readJson(path, send(method, path, body, CALL_TIMEOUT, Map.of("Untaint-Audit-Sequence", sequence)));
+                return readJson(
+                        path, send(method, path, body, CALL_TIMEOUT, Map.of("Untaint-Audit-Sequence", sequence)));
             } catch (ApiException e) {
                 if (e.getStatus() != HttpURLConnection.HTTP_PRECON_FAILED) {
                     throw e;

@@ -36,7 +36,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses
- * the connection or has recently not responded. Only {@link #callIdempotently} repeats a call that may have arrived. Thread-safe.
+ * the connection or has recently not responded. Only {@link #callIdempotently} repeats a call that may have arrived.
+ * Thread-safe.
  */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
@@ -57,7 +58,9 @@ public final class ServiceClient implements AutoCloseable {
     private final Map<String, Long> timeoutNanosByAddress = new ConcurrentHashMap<>();
 
     public ServiceClient(ClusterFile cluster) {
-        this.http = HttpClients.createIngressBuilder(cluster).connectTimeout(CONNECT_TIMEOUT).build();
+        this.http = HttpClients.createIngressBuilder(cluster)
+                .connectTimeout(CONNECT_TIMEOUT)
+                .build();
         this.firstNode = cluster.getServiceNodes().getFirst();
         this.nodesByService = cluster.getServiceNodes().stream()
                 .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
@@ -81,7 +84,8 @@ public final class ServiceClient implements AutoCloseable {
             try {
                 return post(createRequest(urls.get(index), principal, body).build(), false);
             } catch (ApiException e) {
-                boolean unsent = e.getCause() instanceof ConnectException || e.getCause() instanceof HttpConnectTimeoutException;
+                boolean unsent =
+                        e.getCause() instanceof ConnectException || e.getCause() instanceof HttpConnectTimeoutException;
                 if (!unsent || index == urls.size() - 1) {
                     throw e;
                 }
@@ -113,9 +117,11 @@ public final class ServiceClient implements AutoCloseable {
         long backoffMillis = MIN_BACKOFF_MILLIS;
         for (int attempt = 0; ; attempt++) {
             try {
-                CallResponse response = post(createRequest(urls.get(attempt % urls.size()), principal, body)
-                        .header("Idempotency-Key", idempotencyKey)
-                        .build(), true);
+                CallResponse response = post(
+                        createRequest(urls.get(attempt % urls.size()), principal, body)
+                                .header("Idempotency-Key", idempotencyKey)
+                                .build(),
+                        true);
                 boolean repeatable = response.status() == TOO_MANY_REQUESTS
                         || response.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR;
                 return repeatable ? response.requireSuccess() : response;
@@ -144,8 +150,11 @@ public final class ServiceClient implements AutoCloseable {
         Collections.rotate(nodes, owner == null ? 0 : -owner.index());
         String path =
                 Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
-        Map<Boolean, List<URI>> urls = nodes.stream().map(node -> node.httpUrl().resolve(path)).collect(partitioningBy(this::isUnresponsive));
-        return Stream.of(false, true).flatMap(unresponsive -> urls.getOrDefault(unresponsive, List.of()).stream()).toList();
+        Map<Boolean, List<URI>> urls =
+                nodes.stream().map(node -> node.httpUrl().resolve(path)).collect(partitioningBy(this::isUnresponsive));
+        return Stream.of(false, true)
+                .flatMap(unresponsive -> urls.getOrDefault(unresponsive, List.of()).stream())
+                .toList();
     }
 
     private boolean isUnresponsive(URI url) {
@@ -168,7 +177,8 @@ public final class ServiceClient implements AutoCloseable {
                     ? ProbedCalls.sendRequest(http, request, PROBE_TIMEOUT)
                     : http.send(request, BodyHandlers.ofInputStream());
             try (InputStream body = response.body()) {
-                return new CallResponse(response.statusCode(), response.headers(), Json.MAPPER.readTree(body.readAllBytes()));
+                return new CallResponse(
+                        response.statusCode(), response.headers(), Json.MAPPER.readTree(body.readAllBytes()));
             }
         } catch (IOException e) {
             if (e instanceof HttpTimeoutException) {

@@ -106,7 +106,8 @@ class AdminClientTest {
         });
         server.createContext("/v1/audit-sequence", exchange -> {
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(("{\"sequence\": " + auditSequence.incrementAndGet() + "}").getBytes(UTF_8));
+            exchange.getResponseBody()
+                    .write(("{\"sequence\": " + auditSequence.incrementAndGet() + "}").getBytes(UTF_8));
             exchange.close();
         });
         server.start();

@@ -35,10 +35,12 @@ class ServiceClientTest {
         });
         standby.start();
         try (var paused = new ServerSocket(0, 50, InetAddress.ofLiteral(HOST))) {
-            ClusterFile cluster = createCluster(paused.getLocalPort(), standby.getAddress().getPort());
+            ClusterFile cluster =
+                    createCluster(paused.getLocalPort(), standby.getAddress().getPort());
             String key = IntStream.range(0, 100)
                     .mapToObj(Integer::toString)
-                    .filter(candidate -> cluster.toTopology().findOwner("ledger", candidate).index() == 0)
+                    .filter(candidate ->
+                            cluster.toTopology().findOwner("ledger", candidate).index() == 0)
                     .findFirst()
                     .orElseThrow();
             try (ServiceClient client = new ServiceClient(cluster)) {
@@ -46,7 +48,9 @@ class ServiceClientTest {
                         client.callIdempotently("ada", "ledger", key, "pay", "{}", "1", Duration.ofSeconds(50));
 
                 assertThat(response.status()).isEqualTo(200);
-                assertThat(client.callWithJson("ada", "ledger", key, "pay", "{}").status()).isEqualTo(200);
+                assertThat(client.callWithJson("ada", "ledger", key, "pay", "{}")
+                                .status())
+                        .isEqualTo(200);
             }
         } finally {
             standby.stop(0);
@@ -59,15 +63,34 @@ class ServiceClientTest {
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
             String name = "log-0-" + replica;
             int port = 7000 + 10 * replica;
-            nodes.add(new LogNodeConfig(name, 0, replica, HOST, port, createUrl(port + 1), port + 2, port + 4,
-                    root.resolve(name), root.resolve(name + ".pid")));
+            nodes.add(new LogNodeConfig(
+                    name,
+                    0,
+                    replica,
+                    HOST,
+                    port,
+                    createUrl(port + 1),
+                    port + 2,
+                    port + 4,
+                    root.resolve(name),
+                    root.resolve(name + ".pid")));
         }
         for (int shard = 0; shard < httpPorts.length; shard++) {
             String name = "ledger-" + shard;
-            nodes.add(new ServiceNodeConfig(name, "ledger", shard, 17 + shard, 0, HOST, 7100 + shard,
-                    createUrl(httpPorts[shard]), root.resolve(name), root.resolve(name + ".pid")));
+            nodes.add(new ServiceNodeConfig(
+                    name,
+                    "ledger",
+                    shard,
+                    17 + shard,
+                    0,
+                    HOST,
+                    7100 + shard,
+                    createUrl(httpPorts[shard]),
+                    root.resolve(name),
+                    root.resolve(name + ".pid")));
         }
-        return new ClusterFile("id", "shop", Map.of(), Settings.DEFAULTS, root.resolve("admin.token"), nodes, List.of());
+        return new ClusterFile(
+                "id", "shop", Map.of(), Settings.DEFAULTS, root.resolve("admin.token"), nodes, List.of());
     }
 
     private static URI createUrl(int port) {

@@ -96,8 +96,8 @@ final class Fetcher {
     }
 
     /**
-     * Returns an index before which {@code offsets} has no record of {@code shardId} after {@code position}. Reading the
-     * earlier records of the range would cost each page up to 1,023 of them.
+     * Returns an index before which {@code offsets} has no record of {@code shardId} after {@code position}. Reading
+     * the earlier records of the range would cost each page up to 1,023 of them.
      */
     private static int findStartIndex(SegmentReader reader, LongArrayList offsets, int shardId, long position) {
         int low = 0;

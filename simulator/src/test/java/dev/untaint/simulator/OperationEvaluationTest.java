@@ -17,7 +17,9 @@ import dev.untaint.simulator.workload.ServiceOperation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A shard evaluates a surviving operation for the tracer, so that later requests join only if they saw a difference. */
+/**
+ * A shard evaluates a surviving operation for the tracer, so that later requests join only if they saw a difference.
+ */
 class OperationEvaluationTest {
     private final Scenario scenario = new Scenario();
 

@@ -1,6 +1,5 @@
 package dev.untaint.spring;
 
-import org.springframework.web.client.HttpServerErrorException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -33,6 +32,7 @@ import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.http.MediaType;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.client.HttpClientErrorException;
+import org.springframework.web.client.HttpServerErrorException;
 import org.springframework.web.client.RestClient;
 
 class SpringServicesTest {
@@ -98,12 +98,13 @@ class SpringServicesTest {
         List<String> headers = SERVICE_HEADERS.getLast();
         assertThat(headers.get(1)).startsWith("00-" + TRACE_ID + "-");
 
-        for (String context :
-                List.of(headers.getFirst(), "1." + UUID.randomUUID(), "text")) {
+        for (String context : List.of(headers.getFirst(), "1." + UUID.randomUUID(), "text")) {
             assertRefused(sellers.post().uri("/sellers/bob/credits").header("Untaint-Context", context));
         }
         // A process that has just joined is not known yet either, and its child requests must not fail.
-        assertRefused(sellers.post().uri("/sellers/bob/credits").header("Untaint-Context", "99." + UUID.randomUUID()), HttpServerErrorException.ServiceUnavailable.class);
+        assertRefused(
+                sellers.post().uri("/sellers/bob/credits").header("Untaint-Context", "99." + UUID.randomUUID()),
+                HttpServerErrorException.ServiceUnavailable.class);
         assertRefused(sellers.post().uri("/sellers/bob/credits"));
         assertRefused(RestClient.create()
                 .post()

@@ -17,7 +17,8 @@ class StaleCallTest {
         try (ProcessCluster cluster = new ProcessCluster(directory, ProcessCluster.createRestartSpec())) {
             cluster.getNodes().up(node -> node instanceof LogNodeConfig);
             ClusterFile file = cluster.getNodes().getClusterFile();
-            long sequence = cluster.admin.get("/v1/audit-sequence").path("sequence").asLong();
+            long sequence =
+                    cluster.admin.get("/v1/audit-sequence").path("sequence").asLong();
             cluster.admin.post("/v1/tokens", Map.of("name", "ci", "role", "viewer"));
 
             for (LogNodeConfig node : file.getLogNodes()) {

@@ -28,8 +28,8 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Writes a cluster's data with unfinished work of each kind. It uses only what the release {@code 346f68fe} has: copy it
- * into a checkout of a release, and run {@link #main} on the test class path of {@code testkit}.
+ * Writes a cluster's data with unfinished work of each kind. It uses only what the release {@code 346f68fe} has: copy
+ * it into a checkout of a release, and run {@link #main} on the test class path of {@code testkit}.
  */
 final class StoredRequests implements AutoCloseable {
     static final String JOINED_NAME = "joined";

@@ -47,9 +47,9 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns the median of three sources, which one wrong clock moves neither ahead nor back. Two sources that disagree
-     * do not show which is right, so the result is absent until there is a third or its {@link #substitute}. It is
-     * present ever after.
+     * Returns the median of three sources, which one wrong clock moves neither ahead nor back. Two sources that
+     * disagree do not show which is right, so the result is absent until there is a third or its {@link #substitute}.
+     * It is present ever after.
      */
     public OptionalLong findMillis() {
         long now = environment.clock().getMonotonicMillis();
@@ -91,8 +91,8 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns the end of a selector that covers every acknowledged command. A shard's estimate of the time can be ahead,
-     * so {@code agreedMillis} is raised to {@code latestRequestMillis}, the greatest bound of any log group.
+     * Returns the end of a selector that covers every acknowledged command. A shard's estimate of the time can be
+     * ahead, so {@code agreedMillis} is raised to {@code latestRequestMillis}, the greatest bound of any log group.
      */
     public static long getSelectorEndMillis(long agreedMillis, long latestRequestMillis) {
         return Math.clamp(latestRequestMillis, agreedMillis, agreedMillis + MAX_SKEW_MILLIS);

@@ -39,7 +39,9 @@ public final class RejectedMessages {
         };
     }
 
-    /** Returns whether {@code reply} is a substitute. A resumable call asks again for its output, and any other fails. */
+    /**
+     * Returns whether {@code reply} is a substitute. A resumable call asks again for its output, and any other fails.
+     */
     public static boolean isSubstitute(CallMessage.Reply reply) {
         return reply.outcome() == Outcome.OVERLOADED;
     }

@@ -18,7 +18,8 @@ import java.util.List;
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
  * resume point: 8 * record index + 4 if it may have outputs + the owner's tag, owner, call count,
- *               then suspension digest (4 bytes) and observed fields, or padding in the last step, [random seed (8 bytes)]
+ *               then suspension digest (4 bytes) and observed fields, or padding in the last step, [random seed (8
+ *     bytes)]
  * </pre>
  */
 final class StepDetailsCodec {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstOffset at most the offset of the first write of a member in this group's history
  * @param endOffset the end of the history that was traced. No step between this and the activation exists.
  * @param bases null if an earlier release saved the closure
- * @param cutoverMillis the cluster time at which the group prepared the commit; 0 if an earlier release saved the closure
+ * @param cutoverMillis the cluster time at which the group prepared the commit; 0 if an earlier release saved the
+ *     closure
  */
 public record Closure(
         long repairId,

@@ -15,7 +15,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. {@code inputDigest} is 0 if {@code body} has the client's own bytes. */
+/**
+ * A client's {@code POST /v1/{service}/{key}/{handler}}, decoded. {@code inputDigest} is 0 if {@code body} has the
+ * client's own bytes.
+ */
 public record CallRequest(
         String service,
         String key,

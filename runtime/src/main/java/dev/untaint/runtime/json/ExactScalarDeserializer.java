@@ -20,8 +20,8 @@ import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.deser.std.FromStringDeserializer;
 
 /**
- * Reads a number, a boolean, a time, an enum or a value such as a URI of a client's input. Only {@link JsonFormat} permits a number as a
- * string, or an enum as its index. Immutable.
+ * Reads a number, a boolean, a time, an enum or a value such as a URI of a client's input. Only {@link JsonFormat}
+ * permits a number as a string, or an enum as its index. Immutable.
  */
 final class ExactScalarDeserializer extends DelegatingDeserializer {
     /** These may be a number of seconds, which Jackson truncates to a long and nanoseconds. */

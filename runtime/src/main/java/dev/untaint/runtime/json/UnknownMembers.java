@@ -85,7 +85,9 @@ public final class UnknownMembers {
         }
     }
 
-    /** Returns the index in {@code known} of each stored element. A set is sorted, so unknown members can reorder it. */
+    /**
+     * Returns the index in {@code known} of each stored element. A set is sorted, so unknown members can reorder it.
+     */
     private static int[] findKnownIndexes(JsonNode stored, JsonNode known) {
         Map<JsonNode, Queue<Integer>> indexes = indexElements(known);
         int[] knownIndexes = new int[stored.size()];

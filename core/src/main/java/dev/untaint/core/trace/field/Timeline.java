@@ -210,7 +210,8 @@ final class Timeline {
     }
 
     /**
-     * Adds the surviving adds and operations from {@code from} to {@code toOffset}, in whole steps, until they have about {@code maxBytes}.
+     * Adds the surviving adds and operations from {@code from} to {@code toOffset}, in whole steps, until they have
+     * about {@code maxBytes}.
      *
      * @return the offset at which to continue, which is {@code toOffset} if none is left
      */

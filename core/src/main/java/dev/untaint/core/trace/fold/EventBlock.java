@@ -310,7 +310,9 @@ public final class EventBlock {
         return observesDifference(start, end, before, _ -> {});
     }
 
-    /** {@code evaluator} gets each observed state that needs an evaluation. One that it leaves so counts as different. */
+    /**
+     * {@code evaluator} gets each observed state that needs an evaluation. One that it leaves so counts as different.
+     */
     public boolean observesDifference(int start, int end, FoldState before, Consumer<FoldState> evaluator) {
         FoldState state = end - start == 1 ? before : before.copy();
         int ordinal = 0;

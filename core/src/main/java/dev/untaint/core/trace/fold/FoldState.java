@@ -28,7 +28,9 @@ public final class FoldState {
     /** If present, the clean value is symbolic: {@code clean} after the surviving writes from their start. */
     private @Nullable PendingWrites pending;
 
-    /** A member's operation was skipped, so every observation differs. Then only the start of {@link #pending} is kept. */
+    /**
+     * A member's operation was skipped, so every observation differs. Then only the start of {@link #pending} is kept.
+     */
     private boolean opaque;
 
     /** The result of the longest prefix of {@link #pending} that is known. */

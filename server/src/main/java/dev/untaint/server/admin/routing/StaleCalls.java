@@ -77,6 +77,7 @@ public final class StaleCalls {
     }
 
     private static boolean isChange(AuditEntry entry) {
-        return entry.outcome().equals(AuditEntry.ACCEPTED) && !entry.action().name().equals(AuditEntry.EXPORT);
+        return entry.outcome().equals(AuditEntry.ACCEPTED)
+                && !entry.action().name().equals(AuditEntry.EXPORT);
     }
 }
