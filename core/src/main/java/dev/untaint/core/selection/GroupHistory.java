@@ -136,8 +136,8 @@ public final class GroupHistory {
     }
 
     /**
-     * Like {@link #forEachMatch}, but a named id that is undone also leads to the requests that replace it. No index has
-     * that link, so they are searched among the requests of its principal.
+     * Like {@link #forEachMatch}, but a named id that is undone also leads to the requests that replace it. No index
+     * has that link, so they are searched among the requests of its principal.
      */
     public void forEachMarked(Selector selector, MatchVisitor visitor) {
         long[] namedIds = selector.listNamedIds();

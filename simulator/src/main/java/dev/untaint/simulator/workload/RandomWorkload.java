@@ -7,6 +7,7 @@ import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -183,6 +184,8 @@ public final class RandomWorkload {
                     .filter(request ->
                             request.isAcknowledged() && !selected.contains(request) && events.drawBoolean(0.5))
                     .mapToLong(request -> request.getResponse().requestId())
+                    // A repetition of a selected command has its id, and a selector never has an id in both lists.
+                    .filter(id -> Arrays.binarySearch(ids, id) < 0)
                     .sorted()
                     .toArray();
             return nowMillis -> new Selector(null, 0, nowMillis, ids, null, excludedIds);

@@ -19,8 +19,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the resubmitted requests that have failed. The counts that were saved at {@code done} lack those with a delayed
- * descendant that failed later. Thread-safe.
+ * Counts the resubmitted requests that have failed. The counts that were saved at {@code done} lack those with a
+ * delayed descendant that failed later. Thread-safe.
  */
 final class FailedReruns {
     private static final String PATH = AccessControl.INTERNAL_PATH + "repairs/{id}/resubmission/failed";
