@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two services of two processes each. Requests enter at {@link Scenario#A}'s process, and call {@link Scenario#B}. */
 class FailoverTest {
@@ -118,6 +119,75 @@ class FailoverTest {
         scenario.runFor(2_000);
 
         assertThat(Scenario.getLastResult(query)).isEqualTo(new Value.Int(5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesAnOwnerWhoseDiskIsFullOrBroken(boolean broken) {
+        SimulatedStore store = home.getNewestInstance().store();
+        store.setFull(true);
+        store.setBroken(broken);
+        scenario.runCommand(USER, A, add(1));
+        scenario.waitForOutcome(scenario.startCommand(USER, B, add(0)));
+        scenario.runFor(6_000);
+
+        assertThat(getOwnerId()).isNotIn(home.getNodeId(), Member.NONE);
+        assertThat(home.getNewestInstance().host().findReadinessError()).isPresent();
+        sendCommands(10_000);
+        waitForResponses();
+        assertThat(startMillisByRequest.keySet()).allMatch(ClientRequest::isAcknowledged);
+
+        store.setFull(false);
+        store.setBroken(false);
+        scenario.waitUntil("the shard is back home", () -> getOwnerId() == home.getNodeId());
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(startMillisByRequest.size()));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void leavesAnOwnerThatOnlyItsLogGroupReaches() {
+        Runnable heal = cutOffFromServices();
+        sendCommands(6_000);
+        waitForResponses();
+
+        assertThat(getOwnerId()).isNotIn(home.getNodeId(), Member.NONE);
+        scenario.runCommand(USER, A, call(Program.createCommand(B, add(1))));
+        heal.run();
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void keepsAnOwnerThatHasAsManyCallersAsAreCutOff() {
+        Runnable heal = cutOffFromServices();
+        for (int round = 0; round < 40; round++) {
+            sendCommands(200);
+            scenario.runCommand(USER, B, add(1));
+        }
+
+        assertThat(getOwnerId()).isEqualTo(home.getNodeId());
+        heal.run();
+        scenario.assertPromisesHold();
+    }
+
+    private Runnable cutOffFromServices() {
+        int nodeId = home.getNodeId();
+        return cluster.getNetwork()
+                .addPartition((sender, receiver) -> (sender == nodeId) != (receiver == nodeId)
+                        && !NodeIds.isLogNode(sender)
+                        && !NodeIds.isLogNode(receiver));
+    }
+
+    @Test
+    void restartedProcessFindsItsShardWithoutTheCoordinator() {
+        scenario.runCommand(USER, B, add(5));
+        scenario.holdMessages(envelope -> envelope.message() instanceof PlacementMessage);
+        home.getProcess().crash();
+        scenario.runFor(3_000);
+        home.restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntil(
+                "the process is ready", () -> home.getNewestInstance().host().findReadinessError().isEmpty());
+
+        assertThat(Scenario.getLastResult(scenario.runCommand(USER, B, add(1), GET))).isEqualTo(new Value.Int(6));
     }
 
     @Test

@@ -2,6 +2,8 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
+import dev.untaint.core.placement.MemberReport;
+import dev.untaint.core.placement.ShardReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -40,7 +42,7 @@ final class PlacementPlanner {
         return assignments;
     }
 
-    /** Replaces the targets and standbys that are down or draining, and adds missing standbys. */
+    /** Replaces the targets and standbys that are down, draining or have a failing store, and adds missing standbys. */
     void replaceUnusableMembers() {
         for (int index = 0; index < assignments.size(); index++) {
             assignments.set(index, selectStandby(selectTarget(assignments.get(index))));
@@ -50,7 +52,7 @@ final class PlacementPlanner {
     private Assignment selectTarget(Assignment assignment) {
         int targetId = assignment.targetId();
         if (!members.containsKey(targetId)
-                || (isActive(targetId) && monitor.getHealth(targetId).compareTo(MemberMonitor.Health.DOWN) < 0)) {
+                || (isUsable(targetId) && monitor.getHealth(targetId).compareTo(MemberMonitor.Health.DOWN) < 0)) {
             return assignment;
         }
         for (int nodeId : new int[] {assignment.ownerId(), assignment.standbyId()}) {
@@ -68,7 +70,7 @@ final class PlacementPlanner {
     private Assignment selectStandby(Assignment assignment) {
         int ownerId = assignment.ownerId();
         int standbyId = assignment.standbyId();
-        boolean usable = isActive(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
+        boolean usable = isUsable(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
         if ((usable && !sharesDomain(ownerId, standbyId)) || assignment.isMoving() || !isEligible(ownerId)) {
             return assignment;
         }
@@ -152,7 +154,12 @@ final class PlacementPlanner {
     }
 
     private boolean isEligible(int nodeId) {
-        return isActive(nodeId) && monitor.getHealth(nodeId) == MemberMonitor.Health.LIVE;
+        return isUsable(nodeId) && monitor.getHealth(nodeId) == MemberMonitor.Health.LIVE;
+    }
+
+    private boolean isUsable(int nodeId) {
+        MemberReport report = monitor.findReport(nodeId);
+        return isActive(nodeId) && (report == null || report.shards().stream().noneMatch(ShardReport::storeFailing));
     }
 
     private boolean isActive(int nodeId) {

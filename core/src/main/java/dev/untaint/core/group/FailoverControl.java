@@ -34,6 +34,7 @@ final class FailoverControl {
     private final Map<Integer, ShardSession> sessions;
     private final Map<Integer, Map<Integer, Standby>> standbysByShard = new TreeMap<>();
     private final Map<Integer, Long> nextOfferMillisByShard = new HashMap<>();
+    private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
     private long reconcileMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
 
@@ -76,6 +77,22 @@ final class FailoverControl {
                         lineage,
                         session.getStream().getState().endPosition(),
                         term.node.getClusterMillisOrUnknown()));
+        if (follow.current() && follow.cutOffCallerCount() > 0) {
+            reportCutOffCallers(session, follow.cutOffCallerCount(), now);
+        }
+    }
+
+    /** In a large partition between the services, moves would only exchange the callers that are cut off. */
+    private void reportCutOffCallers(ShardSession session, int callerCount, long nowMillis) {
+        int shardId = session.getId();
+        cutOffMillisByShard.put(shardId, nowMillis);
+        cutOffMillisByShard.values().removeIf(millis -> nowMillis - millis > MASS_FAILURE_DELAY_MILLIS);
+        if (cutOffMillisByShard.size() < MIN_MASS_FAILURE_COUNT || 4 * cutOffMillisByShard.size() <= sessions.size()) {
+            term.node.sendToShard(
+                    term.node.shardAddresses().getOwnerNodeId(shardId),
+                    shardId,
+                    new StreamMessage.CallersCutOff(session.getStream().getState().writerEpoch(), callerCount));
+        }
     }
 
     /**

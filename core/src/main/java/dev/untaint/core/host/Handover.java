@@ -85,6 +85,9 @@ final class Handover {
             readyUntilMillis = Long.MIN_VALUE;
         }
         if (successorId == Member.NONE) {
+            if (!host.stopping) {
+                unavailableIds.clear();
+            }
             return false;
         }
         host.environment.network().send(successorId, new PlacementMessage.PrepareTakeover(info.id()));
@@ -118,6 +121,11 @@ final class Handover {
     }
 
     void startAttemptIfReady(long nowMillis) {
+        if (nowMillis < readyUntilMillis && shard.isStoreFailing() && !shard.isServing() && !shard.isQuiescing()) {
+            LOG.warn("{} gives up {}, since its store keeps failing", host.self.name(), info.getName());
+            shard.handOver();
+            return;
+        }
         if (nowMillis >= readyUntilMillis
                 || nowMillis < nextAttemptMillis
                 || !shard.isServing()
@@ -127,7 +135,7 @@ final class Handover {
         boolean last = host.stopping
                 && nowMillis - startMillis >= STOP_TIMEOUT_MILLIS
                 && attemptCount >= MIN_ATTEMPTS_BEFORE_LAST;
-        int doublingCount = host.isDrained(host.self.nodeId())
+        int doublingCount = host.isDrained(host.self.nodeId()) || shard.isStoreFailing()
                 ? Math.clamp((long) attemptCount - SHORT_ATTEMPT_COUNT, 0, MAX_TIMEOUT_DOUBLINGS)
                 : 0;
         attemptCount++;
@@ -185,7 +193,7 @@ final class Handover {
 
     private int selectSuccessor() {
         Assignment assignment = host.table.getAssignment(info.id());
-        if (!host.stopping) {
+        if (!host.stopping && !shard.isStoreFailing()) {
             return assignment.targetId();
         }
         return IntStream.concat(

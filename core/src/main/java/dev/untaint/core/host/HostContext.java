@@ -36,7 +36,7 @@ final class HostContext {
         this.environment = environment;
         this.code = code;
         this.table = table;
-        router = new ShardRouter(self.nodeId(), environment.network(), table, routeListener);
+        router = new ShardRouter(self.nodeId(), environment.network(), table, () -> this.topology, routeListener);
     }
 
     long getMonotonicMillis() {

@@ -1,12 +1,14 @@
 package dev.untaint.core.host;
 
 import dev.untaint.core.cluster.Environment;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.ShardMessage;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.ShardReport;
@@ -29,6 +31,7 @@ final class HostedShard {
     private static final double RATE_SMOOTHING = 0.3;
 
     final Shard shard;
+    final ReachabilityMonitor reachability;
 
     private final HostContext host;
     private final ShardInfo info;
@@ -58,6 +61,7 @@ final class HostedShard {
                 stores.state(),
                 stores.feeds(),
                 host.code);
+        reachability = new ReachabilityMonitor(host, info, shard);
         neededMillis = host.getMonotonicMillis();
         rateMillis = neededMillis;
     }
@@ -75,6 +79,10 @@ final class HostedShard {
     }
 
     void onMessage(int senderId, ShardMessage message) {
+        if (message instanceof StreamMessage.CallersCutOff report) {
+            reachability.onCallersCutOff(report);
+            return;
+        }
         if (!(message instanceof CallMessage call) || acceptsMessage(call)) {
             shard.onMessage(senderId, message);
             answerProbes();
@@ -106,7 +114,7 @@ final class HostedShard {
     PlacementMessage.Readiness prepareTakeover() {
         takeoverRequestMillis = host.getMonotonicMillis();
         neededMillis = takeoverRequestMillis;
-        return shard.prepareTakeover() ? PlacementMessage.Readiness.READY : PlacementMessage.Readiness.CATCHING_UP;
+        return shard.prepareTakeover(reachability.getCutOffCallerCount()) ? PlacementMessage.Readiness.READY : PlacementMessage.Readiness.CATCHING_UP;
     }
 
     void onTakeoverStatus(int senderNodeId, PlacementMessage.Readiness readiness) {
@@ -124,6 +132,10 @@ final class HostedShard {
         Assignment assignment = host.table.getAssignment(info.id());
         long writerEpoch = shard.getWriterEpoch();
         wasReady |= isReady();
+        reachability.onTick(nowMillis);
+        if (isOwnerUnknown()) {
+            host.router.send(NodeIds.ofForwarder(nodeId), 0, info.id(), new CallMessage.Probe());
+        }
         shard.setPreferred(assignment.targetId() == nodeId);
         host.router.setOwner(info.id(), nodeId, writerEpoch);
         answerProbes();
@@ -133,7 +145,7 @@ final class HostedShard {
         if (isNeeded(assignment)) {
             neededMillis = nowMillis;
         }
-        if (shard.isOwner() && (host.stopping || (assignment.ownerId() == nodeId && assignment.isMoving()))) {
+        if (shard.isOwner() && (host.stopping || shard.isStoreFailing() || (assignment.ownerId() == nodeId && assignment.isMoving()))) {
             continueHandover(nowMillis, mayQuiesce);
         } else if (host.stopping || nowMillis - neededMillis > UNASSIGNED_TIMEOUT_MILLIS) {
             stopShard();
@@ -183,8 +195,16 @@ final class HostedShard {
         ShardReport.Role role = getRole();
         return role == ShardReport.Role.SERVING
                 || (role == ShardReport.Role.STANDBY
+                        && !isOwnerUnknown()
                         && shard.isFollowing()
                         && shard.getGroupStopReason().isEmpty());
+    }
+
+    /** Returns whether the shard is in another process, which neither the placement table nor a probe has named. */
+    private boolean isOwnerUnknown() {
+        return shard.isStandby()
+                && host.table.getAssignment(info.id()).ownerId() == Member.NONE
+                && host.router.getNodeId(info.id()) == host.self.nodeId();
     }
 
     /** Returns whether it has been ready, and at most a short outage or a move has followed. */
@@ -209,7 +229,7 @@ final class HostedShard {
         }
         long writerEpoch = shard.getWriterEpoch();
         return new ShardReport(
-                info.id(), getRole(), writerEpoch, writerEpoch == handedOverEpoch, Math.round(callsPerSecond));
+                info.id(), getRole(), writerEpoch, writerEpoch == handedOverEpoch, Math.round(callsPerSecond), shard.isStoreFailing());
     }
 
     private void send(int receiverId, Message message) {

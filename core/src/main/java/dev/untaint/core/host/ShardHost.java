@@ -174,6 +174,11 @@ public final class ShardHost {
                 if (NodeIds.isShard(routed.senderId())) {
                     host.router.onMessage(senderNodeId, routed);
                 }
+                if ((routed.body() instanceof CallMessage.Invoke || routed.body() instanceof CallMessage.Forward)
+                        && senderNodeId != host.self.nodeId()
+                        && shards.containsKey(routed.receiverId())) {
+                    shards.get(routed.receiverId()).reachability.onCall(senderNodeId);
+                }
                 deliverMessage(routed);
             }
             case ShardMessage body -> onMessage(senderNodeId, new Routed(senderNodeId, host.self.nodeId(), 0, body));
@@ -182,6 +187,8 @@ public final class ShardHost {
                 host.environment
                         .network()
                         .send(senderNodeId, new PlacementMessage.TakeoverStatus(shardId, prepareTakeover(shardId)));
+            case PlacementMessage.OwnerUnreachable(int shardId)
+            when shards.containsKey(shardId) -> shards.get(shardId).reachability.onOwnerUnreachable(senderNodeId);
             case PlacementMessage.TakeoverStatus(int shardId, var readiness)
             when shards.containsKey(shardId) -> shards.get(shardId).onTakeoverStatus(senderNodeId, readiness);
             default -> {
@@ -232,6 +239,9 @@ public final class ShardHost {
         Member member = host.table.findMember(host.self.nodeId());
         if (member != null && member.state() == Member.State.REMOVED) {
             return Optional.of("the process has been removed");
+        }
+        if (shards.values().stream().anyMatch(hosted -> hosted.shard.isStoreFailing())) {
+            return Optional.of("a store keeps failing, so the disk may be full or broken");
         }
         boolean ready = home == null
                 ? member != null && (shards.values().stream().anyMatch(HostedShard::isReady) || canForward())

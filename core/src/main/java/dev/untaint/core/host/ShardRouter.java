@@ -2,13 +2,18 @@ package dev.untaint.core.host;
 
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.message.ShardMessage;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.PlacementTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +26,12 @@ import java.util.stream.IntStream;
 final class ShardRouter {
     /** A shard counts as unresponsive if nothing has arrived from it for this many ticks after a request. */
     private static final int UNRESPONSIVE_TICKS = 3;
+
+    /** After probes without any message from the owner for this many ticks, a process that refuses one is told so. */
+    private static final int UNREACHABLE_TICKS = 60;
+
+    /** Probes with longer gaps between them belong to different outages. */
+    private static final int MAX_PROBE_GAP_TICKS = 40;
 
     /** What the router reports about other shards. */
     interface Listener {
@@ -36,6 +47,11 @@ final class ShardRouter {
         /** 0 unless a request is unanswered. */
         int waitTickCount;
 
+        /** 0 unless the owner has sent nothing since a probe. */
+        long firstProbeTick;
+
+        long lastProbeTick;
+        int siblingIndex;
         boolean watched;
         boolean unresponsive;
 
@@ -48,11 +64,14 @@ final class ShardRouter {
     private final int nodeId;
     private final Network network;
     private final PlacementTable table;
+    private final Supplier<Topology> topology;
     private final Listener listener;
     private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final List<Route> watchedRoutes = new ArrayList<>();
+    private long tick = 1;
 
-    ShardRouter(int nodeId, Network network, PlacementTable table, Listener listener) {
+    ShardRouter(int nodeId, Network network, PlacementTable table, Supplier<Topology> topology, Listener listener) {
+        this.topology = topology;
         this.nodeId = nodeId;
         this.network = network;
         this.table = table;
@@ -72,7 +91,11 @@ final class ShardRouter {
         Route route = getRoute(receiverId);
         network.send(route.nodeId, routed);
         if (message instanceof CallMessage.Probe) {
-            IntStream.concat(table.getAssignment(receiverId).streamNodeIds(), IntStream.of(receiverId))
+            if (route.firstProbeTick == 0 || tick - route.lastProbeTick > MAX_PROBE_GAP_TICKS) {
+                route.firstProbeTick = tick;
+            }
+            route.lastProbeTick = tick;
+            IntStream.concat(table.getAssignment(receiverId).streamNodeIds(), IntStream.of(receiverId, selectSiblingId(route)))
                     .distinct()
                     .filter(otherId -> otherId != route.nodeId)
                     .forEach(otherId -> network.send(otherId, routed));
@@ -83,6 +106,19 @@ final class ShardRouter {
                 watchedRoutes.add(route);
             }
         }
+    }
+
+    /** Without a known owner, the home processes of the service take turns. With one, returns the shard's own. */
+    private int selectSiblingId(Route route) {
+        ShardInfo shard = topology.get().findShard(route.shardId);
+        if (shard == null || table.getAssignment(route.shardId).ownerId() != Member.NONE) {
+            return route.shardId;
+        }
+        List<ShardInfo> siblings = topology.get().getShards().stream()
+                .filter(other -> other.service().equals(shard.service()))
+                .toList();
+        route.siblingIndex = (route.siblingIndex + 1) % siblings.size();
+        return siblings.get(route.siblingIndex).id();
     }
 
     /** Call it for each message of a shard, before delivering it. */
@@ -96,6 +132,12 @@ final class ShardRouter {
         if (senderNodeId == route.nodeId) {
             route.waitTickCount = 0;
             route.unresponsive = message.body() instanceof CallMessage.Refused;
+            route.firstProbeTick = 0;
+        } else if (message.body() instanceof CallMessage.Refused
+                && route.firstProbeTick != 0
+                && route.lastProbeTick - route.firstProbeTick >= UNREACHABLE_TICKS) {
+            // The refusal proves that messages reach this process, so the fault is not its own.
+            network.send(senderNodeId, new PlacementMessage.OwnerUnreachable(route.shardId));
         }
     }
 
@@ -117,6 +159,7 @@ final class ShardRouter {
     }
 
     void onTick() {
+        tick++;
         for (Route route : List.copyOf(watchedRoutes)) {
             if (route.waitTickCount > 0 && route.waitTickCount++ == UNRESPONSIVE_TICKS) {
                 route.waitTickCount = 0;
@@ -134,6 +177,7 @@ final class ShardRouter {
         route.nodeId = ownerNodeId;
         route.writerEpoch = writerEpoch;
         route.unresponsive = false;
+        route.firstProbeTick = 0;
         if (previousNodeId != ownerNodeId) {
             listener.onOwnerChanged(route.shardId, previousNodeId);
         }

@@ -52,6 +52,7 @@ public final class MessagePolicy {
                         && (heartbeat.report() == null
                                 || heartbeat.report().member().service().equals(services.apply(senderNodeId)));
             case PlacementMessage.Update _ -> NodeIds.isLogNode(senderNodeId);
+            case PlacementMessage.OwnerUnreachable _ -> !NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(senderNodeId);
             case PlacementMessage _ -> isSameService(senderNodeId, nodeId);
             default -> isBodyPermitted(senderNodeId, nodeId, message);
         };

@@ -29,6 +29,10 @@ public sealed interface PlacementMessage extends Message {
     @Tag(108)
     record TakeoverStatus(int shardId, Readiness readiness) implements PlacementMessage {}
 
+    /** The sender's probes reach the receiver, but have not reached the shard's owner for seconds. */
+    @Tag(109)
+    record OwnerUnreachable(int shardId) implements PlacementMessage {}
+
     enum Readiness {
         READY,
         CATCHING_UP,

@@ -120,8 +120,12 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param claiming it is the process that should get the stream next
      */
     @Tag(14)
-    record Follow(long followId, long layoutDigest, StreamReceipt receipt, boolean current, boolean claiming)
+    record Follow(long followId, long layoutDigest, StreamReceipt receipt, boolean current, boolean claiming, int cutOffCallerCount)
             implements FromShard {}
+
+    /** A current standby counts {@code callerCount} processes that reach it, but not the owner. */
+    @Tag(110)
+    record CallersCutOff(long writerEpoch, int callerCount) implements FromGroup {}
 
     /** The records up to {@code endPosition} are durable, and belong to {@code lineage}. */
     @Tag(15)

@@ -259,8 +259,8 @@ public final class Shard {
     }
 
     /** See {@link Standby#prepareTakeover}. */
-    public boolean prepareTakeover() {
-        return standby != null && standby.prepareTakeover();
+    public boolean prepareTakeover(int cutOffCallerCount) {
+        return standby != null && standby.prepareTakeover(cutOffCallerCount);
     }
 
     /** A quiescing shard starts no requests, deliveries or effects, so that it becomes idle. */
@@ -285,13 +285,22 @@ public final class Shard {
         if (!isQuiescing() || !session.calls.stop.isIdle()) {
             return false;
         }
-        handedOver = true;
-        context.count(Counter.HANDOVERS);
-        context.events.execute(() -> releaseStream("has moved"));
+        handOver();
         return true;
     }
 
-    /** Returns whether the last ownership ended with {@link #releaseIfIdle}. */
+    /** Releases the stream, and leaves or fails the running calls. Only for an owner. */
+    public void handOver() {
+        handedOver = true;
+        context.count(Counter.HANDOVERS);
+        context.events.execute(() -> releaseStream("has moved"));
+    }
+
+    public boolean isStoreFailing() {
+        return storeWriter.isFailing();
+    }
+
+    /** Returns whether the last ownership ended with {@link #handOver}. */
     public boolean wasHandedOver() {
         return handedOver;
     }

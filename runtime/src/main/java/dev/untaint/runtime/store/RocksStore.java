@@ -231,6 +231,7 @@ public final class RocksStore implements Store, AutoCloseable {
             if (!closed) {
                 closeDatabase();
                 removal.run();
+                failures.clearErrorCounts();
                 failures.clearFailure();
             }
         } finally {

@@ -3,19 +3,22 @@ package dev.untaint.runtime.store;
 import dev.untaint.core.store.CorruptStoreException;
 import dev.untaint.core.store.FailedStoreException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Classifies the errors of RocksDB, and keeps the one that has stopped the store. Thread-safe. */
 final class StoreFailures {
-    /** An I/O error that recurs this often, each time after a reopening, is a bad sector. */
+    /** An I/O error that recurs this often, each time after a reopening, is a bad sector. Others may come between. */
     private static final int MAX_ATTEMPTS = 10;
 
     private final Path directory;
     private volatile @Nullable RuntimeException failure;
-    private String lastMessage = "";
-    private int attemptCount;
+
+    /** The errors of the present database, without their numbers, which name a file and an offset. */
+    private final Map<String, Integer> countsByError = new HashMap<>();
 
     StoreFailures(Path directory) {
         this.directory = directory;
@@ -35,8 +38,8 @@ final class StoreFailures {
         RuntimeException recorded = failure;
         if (recorded == null) {
             String message = "the store in " + directory + " failed: " + error.getMessage();
-            attemptCount = message.equals(lastMessage) && !isDiskFull(error) ? attemptCount + 1 : 1;
-            lastMessage = message;
+            int attemptCount =
+                    isDiskFull(error) ? 1 : countsByError.merge(message.replaceAll("\\d+", ""), 1, Integer::sum);
             // RocksDB reports a missing file as an I/O error too.
             boolean isIoError = error.getStatus() != null
                     && error.getStatus().getCode() == Status.Code.IOError
@@ -47,6 +50,11 @@ final class StoreFailures {
             failure = recorded;
         }
         return recorded;
+    }
+
+    /** Call it when the database is removed. */
+    synchronized void clearErrorCounts() {
+        countsByError.clear();
     }
 
     void clearFailure() {

@@ -1,6 +1,7 @@
 package dev.untaint.simulator.environment;
 
 import dev.untaint.core.store.CorruptStoreException;
+import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.InMemoryStore;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
@@ -30,6 +31,7 @@ public final class SimulatedStore implements Store {
     private UnaryOperator<List<Mutation>> writeFilter = UnaryOperator.identity();
     private boolean isFull;
     private boolean isCorrupt;
+    private boolean isBroken;
 
     public SimulatedStore(EventQueue events) {
         this.events = events;
@@ -46,6 +48,11 @@ public final class SimulatedStore implements Store {
 
     public void setFull(boolean isFull) {
         this.isFull = isFull;
+    }
+
+    /** Makes every read and write of the data fail with an I/O error. */
+    public void setBroken(boolean isBroken) {
+        this.isBroken = isBroken;
     }
 
     /** Makes every access fail its checksum until the store is wiped. */
@@ -91,6 +98,9 @@ public final class SimulatedStore implements Store {
     }
 
     private InMemoryStore getVerifiedContents() {
+        if (isBroken) {
+            throw new FailedStoreException("the simulated disk is broken", new IOException("Input/output error"));
+        }
         if (isCorrupt) {
             throw new CorruptStoreException("the simulated store is damaged", new IOException("checksum mismatch"));
         }

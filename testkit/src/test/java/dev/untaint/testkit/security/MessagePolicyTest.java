@@ -55,6 +55,7 @@ class MessagePolicyTest {
                         CallMessage.CallerConfirm.class,
                         CallMessage.Probe.class,
                         CallMessage.ProbeReply.class,
+                        PlacementMessage.OwnerUnreachable.class,
                         ContextMessage.Join.class,
                         ContextMessage.JoinReply.class);
     }

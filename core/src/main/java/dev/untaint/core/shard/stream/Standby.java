@@ -41,6 +41,7 @@ public final class Standby {
 
     private long takeoverStartMillis;
     private long takeoverEndMillis = NEVER;
+    private int cutOffCallerCount;
     private boolean awaitingResponse = true;
 
     public Standby(ShardContext context, ReceiptKeeper receipts, Recovery recovery) {
@@ -60,8 +61,13 @@ public final class Standby {
         return context.getMonotonicMillis() - responseMillis < 2 * MAX_FAILOVER_LAG_MILLIS;
     }
 
-    /** Polls faster and claims the stream for a while. Returns whether the owner may release it now. */
-    public boolean prepareTakeover() {
+    /**
+     * Polls faster and claims the stream for a while. Returns whether the owner may release it now.
+     *
+     * @param cutOffCallerCount the number of processes that reach this one, but not the owner
+     */
+    public boolean prepareTakeover(int cutOffCallerCount) {
+        this.cutOffCallerCount = cutOffCallerCount;
         long now = context.getMonotonicMillis();
         if (now >= takeoverEndMillis) {
             takeoverStartMillis = now;
@@ -89,7 +95,8 @@ public final class Standby {
                 context.topology.getInitialDigest(),
                 receipt,
                 isCurrent(),
-                preferred || takingOver);
+                preferred || takingOver,
+takingOver ? cutOffCallerCount : 0);
         if (awaitingResponse) {
             context.group.sendToAll(follow);
         } else {

@@ -34,6 +34,11 @@ public final class StoreWriter {
     private static final long FLUSH_BYTES = 1 << 20;
     private static final long RETRY_MILLIS = 1_000;
 
+    /** Failures with longer gaps between them are unrelated. */
+    private static final long MAX_FAILURE_GAP_MILLIS = 2_000;
+
+    private static final long PERSISTENT_FAILURE_MILLIS = 3_000;
+
     private record Task<T>(Supplier<T> work, Consumer<T> onSuccess) {}
 
     private final ShardContext context;
@@ -45,6 +50,9 @@ public final class StoreWriter {
     private long backlogBytes;
     private long flushMillis;
     private long appliedPosition;
+    private long firstFailureMillis;
+    private long lastFailureMillis = Long.MIN_VALUE / 2;
+    private boolean retrying;
     private boolean running;
     private boolean hasSteps;
     private @Nullable Runnable onStopped;
@@ -94,6 +102,21 @@ public final class StoreWriter {
         return backlogBytes;
     }
 
+    /** Returns whether the store has kept failing for seconds, as on a full or broken disk. */
+    public boolean isFailing() {
+        return lastFailureMillis - firstFailureMillis >= PERSISTENT_FAILURE_MILLIS && hasRecentFailure();
+    }
+
+    private boolean hasRecentFailure() {
+        return retrying || context.getMonotonicMillis() - lastFailureMillis < MAX_FAILURE_GAP_MILLIS;
+    }
+
+    private void recordFailure() {
+        long now = context.getMonotonicMillis();
+        firstFailureMillis = hasRecentFailure() ? firstFailureMillis : now;
+        lastFailureMillis = now;
+    }
+
     /** Returns whether the stream may have clients' data. A shard appends other records without any client. */
     boolean hasSteps() {
         return hasSteps;
@@ -137,6 +160,7 @@ public final class StoreWriter {
     }
 
     public void reopenStore() {
+        recordFailure();
         submit(
                 () -> {
                     context.store.reopen();
@@ -146,6 +170,7 @@ public final class StoreWriter {
     }
 
     public void discardData() {
+        recordFailure();
         emptyStore(context.store::discardData);
     }
 
@@ -246,6 +271,7 @@ public final class StoreWriter {
                         task.work(),
                         result -> context.events.execute(() -> {
                             tasks.removeFirst();
+                            retrying = false;
                             task.onSuccess().accept(result);
                             running = false;
                             runNextTask();
@@ -254,7 +280,9 @@ public final class StoreWriter {
     }
 
     private void handleFailure(Task<?> task, RuntimeException error) {
-        if (onStopped == null && !isCorruption(error)) {
+        recordFailure();
+        retrying = onStopped == null && !isCorruption(error);
+        if (retrying) {
             LOG.error("{} cannot update its store, and retries in {} ms", context.info.getName(), RETRY_MILLIS, error);
             context.schedule(RETRY_MILLIS, () -> runTask(task));
             return;
