@@ -64,6 +64,11 @@ public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, Servi
      * existing directory keeps its mode. Parents get the default mode, since nodes of other users may share them.
      */
     default void createDataDirectory() {
+        // RocksDB gets paths in JNI's modified UTF-8, which names another file for such a character.
+        InvalidConfigException.require(
+                dataDirectory().toAbsolutePath().toString().codePoints().allMatch(Character::isBmpCodePoint),
+                "data_directory %s has a character above U+FFFF, which RocksDB does not support",
+                dataDirectory());
         try {
             Files.createDirectories(dataDirectory().resolveSibling(""));
             Files.createDirectories(

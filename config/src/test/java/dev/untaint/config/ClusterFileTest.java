@@ -8,6 +8,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +39,19 @@ class ClusterFileTest {
         assertThat(cluster.toTopology().getShards()).containsExactly(new ShardInfo(17, "ledger", 0, 0));
         assertThat(cluster.getAddress(17).getPort()).isEqualTo(7100);
         assertThat(cluster.getAddress(NodeIds.ofLogNode(0, 2)).getPort()).isEqualTo(7020);
+    }
+
+    @Test
+    void refusesADataDirectoryWithASupplementaryCharacter() throws IOException {
+        // The paths of a zip file have such characters in every locale.
+        try (var files = FileSystems.newFileSystem(file.resolveSibling("paths.zip"), Map.of("create", true))) {
+            Path path = files.getPath("/data-" + Character.toString(0x20BB7));
+            var node = new ServiceNodeConfig("ledger-0", "ledger", 0, 17, 0, "127.0.0.1", 7100, createUrl(7101), path, path);
+
+            assertThatExceptionOfType(InvalidConfigException.class)
+                    .isThrownBy(node::createDataDirectory)
+                    .withMessageContaining("above U+FFFF");
+        }
     }
 
     @Test

@@ -22,7 +22,6 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
-import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -146,7 +145,7 @@ public final class CertificateIssuer {
     /** {@code hosts} is null for a gateway, which is only a client. */
     private void issueCertificate(Authority authority, String name, @Nullable GeneralNames hosts, Path file)
             throws IOException, GeneralSecurityException, OperatorCreationException {
-        if (Files.exists(file) && isCurrent(Credential.readCertificate(file), authority, hosts)) {
+        if (Files.exists(file) && isCurrent(Credential.read(file), authority, hosts)) {
             return;
         }
         Path authorityFile = tls.getAuthorityFile(authority);
@@ -173,14 +172,13 @@ public final class CertificateIssuer {
         writeCredential(file, keys, signCertificate(builder, issuer.key()));
     }
 
-    private boolean isCurrent(X509Certificate certificate, Authority authority, @Nullable GeneralNames hosts)
+    private boolean isCurrent(Credential credential, Authority authority, @Nullable GeneralNames hosts)
             throws GeneralSecurityException {
-        try {
-            certificate.verify(Credential.readCertificate(tls.getCertificateFile(authority))
-                    .getPublicKey());
-        } catch (SignatureException _) {
+        if (!credential.hasMatchingKey()
+                || !credential.isSignedBy(Credential.readCertificate(tls.getCertificateFile(authority)))) {
             return false;
         }
+        X509Certificate certificate = credential.certificate();
         GeneralNames certifiedHosts = GeneralNames.fromExtensions(
                 new JcaX509CertificateHolder(certificate).getExtensions(), Extension.subjectAlternativeName);
         return Objects.equals(hosts, certifiedHosts)

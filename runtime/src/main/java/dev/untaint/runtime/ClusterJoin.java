@@ -37,12 +37,17 @@ public final class ClusterJoin {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-    private static final int POLLS_PER_REFRESH = 30;
+
+    /** The removal of a trusted gateway reaches this process only through a refresh. */
+    private static final int POLLS_PER_REFRESH = 2;
 
     private final JoinOptions options;
     private final Path file;
     private final @Nullable SSLContext tls;
     private String lastError = "the metadata group has no leader";
+
+    /** Stays at the node that responded last, so that a paused one delays only one refresh. */
+    private int addressIndex;
 
     private ClusterJoin(JoinOptions options) {
         NodeConfig.requireValidName(options.name());
@@ -97,7 +102,9 @@ public final class ClusterJoin {
                         : null;
                 if (fetched != null) {
                     fetchedVersion = version;
-                    join.writeFile(fetched, node.nodeId());
+                    if (!fetched.withAddedNodes(List.of(join.createNode(node.nodeId()))).equals(cluster.get())) {
+                        join.writeFile(fetched, node.nodeId());
+                    }
                 }
             } catch (InterruptedException _) {
                 return;
@@ -128,8 +135,8 @@ public final class ClusterJoin {
 
     private @Nullable ClusterFile fetchFile(List<InetSocketAddress> addresses) {
         Path tlsDirectory = options.tlsDirectory();
-        for (InetSocketAddress address : addresses) {
-            JoinExchange.Response response = sendRequest(address, false);
+        for (int count = 0; count < addresses.size(); count++, addressIndex++) {
+            JoinExchange.Response response = sendRequest(addresses.get(Math.floorMod(addressIndex, addresses.size())), false);
             if (response != null) {
                 return ClusterFile.fromJson(
                         response.clusterFile(),

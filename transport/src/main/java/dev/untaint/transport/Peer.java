@@ -227,20 +227,20 @@ final class Peer {
     private void scheduleConnect() {
         if (!connectScheduled) {
             connectScheduled = true;
-            transport.getLoop().schedule(backoffMillis, () -> transport.resolveAddress(nodeId, this::connect));
+            transport.getLoop().schedule(backoffMillis, () -> transport.resolveAddresses(nodeId, this::connect));
         }
     }
 
-    private void connect(@Nullable SocketAddress address) {
+    private void connect(List<SocketAddress> addresses) {
         connectScheduled = false;
         if (connection != null || frames == null) {
             return;
         }
-        if (address == null) {
+        if (addresses.isEmpty()) {
             onConnectionLost("no address");
             return;
         }
-        ChannelFuture attempt = transport.getLoop().connect(address, channel -> {
+        ChannelFuture attempt = transport.getLoop().connect(addresses.getFirst(), channel -> {
             connection = transport.addConnection(channel, this);
         });
         Connection outbound = connection;
@@ -249,6 +249,10 @@ final class Peer {
                 onConnectionLost(String.valueOf(result.cause()));
             } else if (result.isSuccess()) {
                 outbound.writeHandshake(nodeId);
+            } else if (addresses.size() > 1 && outbound.equals(connection)) {
+                outbound.discard();
+                connection = null;
+                connect(addresses.subList(1, addresses.size()));
             } else {
                 outbound.fail(String.valueOf(result.cause()));
             }

@@ -103,7 +103,7 @@ final class StallReporter implements AutoCloseable {
     }
 
     private ChannelFuture openConnection(int nodeId) {
-        SocketAddress address = transport.selectAddress(nodeId);
+        SocketAddress address = transport.selectAddresses(nodeId).getLast();
         ChannelFuture connect = loop.connect(address, channel -> {
             if (security != null) {
                 security.addHandler(channel, true);

@@ -74,6 +74,9 @@ public final class Transport implements Network, AutoCloseable {
     private @Nullable StallReporter stallReporter;
     private volatile @Nullable Running running;
 
+    /** The setting at the start, which a later change of the file does not affect. */
+    private volatile boolean unixSocketsEnabled;
+
     /**
      * Creates a transport that drops every message until it is started.
      *
@@ -99,7 +102,8 @@ public final class Transport implements Network, AutoCloseable {
         security = TransportSecurity.create(cluster, nodeId);
         List<Channel> servers = new ArrayList<>();
         servers.add(loop.listen(cluster.getAddress(nodeId), this::accept));
-        if (cluster.settings().unixSocketsEnabled()) {
+        unixSocketsEnabled = cluster.settings().unixSocketsEnabled();
+        if (unixSocketsEnabled) {
             loop.setPolledInput(inboundRings);
             servers.add(loop.listen(
                     getUnixAddress(cluster, directory.getEntry(nodeId).name()), this::accept));
@@ -301,10 +305,10 @@ public final class Transport implements Network, AutoCloseable {
         return connection;
     }
 
-    /** Passes the peer's address, or null if it has none, to {@code callback} on the loop. DNS must not block that. */
-    void resolveAddress(int peerNodeId, Consumer<@Nullable SocketAddress> callback) {
-        CompletableFuture.supplyAsync(() -> selectAddress(peerNodeId), RESOLVER_THREADS)
-                .whenCompleteAsync((address, failure) -> callback.accept(address), loop);
+    /** Passes the peer's addresses, which may be none, to {@code callback} on the loop. DNS must not block that. */
+    void resolveAddresses(int peerNodeId, Consumer<List<SocketAddress>> callback) {
+        CompletableFuture.supplyAsync(() -> selectAddresses(peerNodeId), RESOLVER_THREADS)
+                .whenCompleteAsync((addresses, failure) -> callback.accept(failure == null ? addresses : List.of()), loop);
     }
 
     void requestFlush(Peer peer) {
@@ -358,14 +362,18 @@ public final class Transport implements Network, AutoCloseable {
         }
     }
 
-    /** Any thread may call, and may block for DNS. */
-    SocketAddress selectAddress(int peerNodeId) {
+    /**
+     * Returns the addresses to try in turn. The last is that for TCP, since the peer may have started without Unix
+     * sockets. Any thread may call, and may block for DNS.
+     */
+    List<SocketAddress> selectAddresses(int peerNodeId) {
         ClusterFile cluster = clusterFile.get();
         NodeDirectory.Entry peer = directory.selectConnectTarget(peerNodeId);
         boolean sameHost = peer.host().equals(cluster.getNode(nodeId).host());
-        return sameHost && cluster.settings().unixSocketsEnabled()
-                ? getUnixAddress(cluster, peer.name())
-                : new InetSocketAddress(peer.host(), peer.port());
+        SocketAddress tcpAddress = new InetSocketAddress(peer.host(), peer.port());
+        return sameHost && unixSocketsEnabled
+                ? List.of(getUnixAddress(cluster, peer.name()), tcpAddress)
+                : List.of(tcpAddress);
     }
 
     /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */

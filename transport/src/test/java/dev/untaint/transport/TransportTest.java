@@ -219,6 +219,18 @@ class TransportTest extends TransportTestBase {
     }
 
     @Test
+    void usesTcpForPeerThatStartedWithoutUnixSockets() {
+        String clusterId = "cluster-" + ports[0];
+        cluster = createCluster(clusterId, ports, Settings.DEFAULTS);
+        TestNode receiver = startNode(1, TransportOptions.DEFAULT);
+        cluster = createCluster(clusterId, ports, Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true)));
+
+        startNode(0, TransportOptions.DEFAULT).send(1, 7, 0);
+
+        await().until(() -> receiver.receivedIds.contains(7L));
+    }
+
+    @Test
     void namesPortThatIsInUse() {
         startNode(0, TransportOptions.DEFAULT);
         try (NodeEventLoop loop = new NodeEventLoop("second")) {

@@ -103,7 +103,20 @@ public final class ClusterTls {
     /** Returns a context that presents the certificate of {@code nodeName}, and accepts those of {@code trusted}. */
     public SSLContext createNodeContext(String nodeName, Authority... trusted) {
         return watchContext(
-                List.of(getNodeFile(nodeName)), () -> readCredential(getNodeFile(nodeName), nodeName), trusted);
+                List.of(getNodeFile(nodeName)), () -> readNodeCredential(nodeName), trusted);
+    }
+
+    private Credential readNodeCredential(String nodeName) {
+        Path file = getNodeFile(nodeName);
+        Credential credential = readCredential(file, nodeName);
+        require(
+                Stream.of(Authority.LOG, Authority.SERVICE)
+                        .map(authority -> Credential.readCertificate(getCertificateFile(authority)))
+                        .anyMatch(credential::isSignedBy),
+                "%s is not signed by an authority in %s; 'untaint tls create' renews it",
+                file,
+                directory);
+        return credential;
     }
 
     /** Returns a context that accepts only log nodes as servers. The client authenticates with a token. */
@@ -190,6 +203,10 @@ public final class ClusterTls {
         require(expiry.isAfter(Instant.now()), "%s expired at %s; 'untaint tls create' renews it", file, expiry);
         Instant start = credential.certificate().getNotBefore().toInstant();
         require(!start.isAfter(Instant.now()), "%s is not valid before %s", file, start);
+        require(
+                credential.hasMatchingKey(),
+                "the private key in %s does not match its certificate; 'untaint tls create' renews both",
+                file);
         return credential;
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -34,6 +35,34 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
             return new Credential(key, certificate);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidConfigException("cannot read the private key in " + file + ": " + e, e);
+        }
+    }
+
+    /** Returns whether {@link #key} belongs to the public key of {@link #certificate}. */
+    public boolean hasMatchingKey() {
+        String algorithm = switch (key.getAlgorithm()) {
+            case "EC" -> "SHA256withECDSA";
+            case "RSA" -> "SHA256withRSA";
+            default -> key.getAlgorithm();
+        };
+        try {
+            Signature signature = Signature.getInstance(algorithm);
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException e) {
+            throw new InvalidConfigException(
+                    "cannot sign with the key of " + certificate.getSubjectX500Principal() + ": " + e, e);
+        }
+    }
+
+    public boolean isSignedBy(X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
         }
     }
 

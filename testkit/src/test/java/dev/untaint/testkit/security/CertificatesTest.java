@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +100,22 @@ class CertificatesTest {
         assertInvalid(start, "untaint tls create");
         CertificateIssuer.issueCertificates(cluster, Instant.now().minus(Duration.ofDays(400)));
         assertInvalid(start, "expired");
+    }
+
+    @Test
+    void refusesAndRenewsACertificateWithAnotherKeyOrAuthority(@TempDir Path otherDirectory) throws IOException {
+        ClusterFile other = ClusterDirectory.create(otherDirectory, Scripts.createSpec(1).build()).readClusterFile();
+        String foreign = Files.readString(ClusterTls.find(other).orElseThrow().getNodeFile("s0-0"));
+        Path file = tls.getNodeFile("s0-0");
+        Pattern keyBlock = Pattern.compile("(?s)-----BEGIN PRIVATE KEY-----.*-----END PRIVATE KEY-----");
+        String foreignKey = keyBlock.matcher(foreign).results().findFirst().orElseThrow().group();
+        ThrowingCallable load = () -> tls.createNodeContext("s0-0", Authority.LOG);
+
+        Files.writeString(file, keyBlock.matcher(Files.readString(file)).replaceFirst(foreignKey));
+        assertInvalid(load, "does not match its certificate");
+        assertThat(CertificateIssuer.issueCertificates(cluster, Instant.now())).containsExactly(file);
+        Files.writeString(file, foreign);
+        assertInvalid(load, "is not signed by an authority");
     }
 
     @Test

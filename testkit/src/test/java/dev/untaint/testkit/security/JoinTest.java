@@ -9,6 +9,7 @@ import dev.untaint.client.Placement;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.ConfigJson;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.examples.script.ScriptApplication;
@@ -29,6 +30,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A process joins with a seed and a certificate, and takes all shards of its service. */
 @Timeout(180)
@@ -114,6 +116,25 @@ class JoinTest {
                 await().atMost(Duration.ofMinutes(1))
                         .untilAsserted(() -> assertThatThrownBy(admin::getClusterStatus)
                                 .hasMessageContaining("s0-0 has acknowledgements that this log lacks"));
+            }
+        }
+    }
+
+    @Test
+    void learnsOfARemovedGatewayWithinSeconds() throws InterruptedException {
+        try (TestCluster cluster =
+                TestCluster.start(directory.resolve("cluster"), new ScriptApplication(), Scripts.createSpec(1))) {
+            ClusterFile file = cluster.getClusterFile();
+            CertificateIssuer.issueJoinCertificate(file, NAME, "s0", "127.0.0.1", Instant.now());
+            Path joinedFile = ClusterJoin.registerProcess(createOptions(file, NAME, "s0"));
+            try (EmbeddedShard _ = EmbeddedShard.start(joinedFile, NAME, new ScriptApplication())) {
+                Path clusterFile = directory.resolve("cluster").resolve(ClusterFile.FILE_NAME);
+                ObjectNode root = ConfigJson.readObject(clusterFile);
+                root.withObjectProperty("settings").putArray("trusted_gateways").add("other");
+                ConfigJson.write(clusterFile, root);
+
+                await().atMost(Duration.ofSeconds(20))
+                        .until(() -> ClusterFile.read(joinedFile).settings().trustedGateways(), List.of("other")::equals);
             }
         }
     }
