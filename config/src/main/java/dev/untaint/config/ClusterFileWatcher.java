@@ -29,7 +29,7 @@ public final class ClusterFileWatcher implements AutoCloseable {
     private final Path file;
     private final Consumer<ClusterFile> listener;
     private final Thread poller =
-            Thread.ofVirtual().name("cluster-file-watcher").unstarted(this::poll);
+            Thread.ofPlatform().daemon().name("cluster-file-watcher").unstarted(this::poll);
     private List<@Nullable Object> lastVersion;
     private volatile ClusterFile current;
 

@@ -202,11 +202,13 @@ public final class ShardServer implements AutoCloseable {
             adapter.start(shards, code);
         });
         if (node instanceof JoinedNodeConfig joined) {
-            pollers.add(Thread.startVirtualThread(() -> ClusterJoin.followClusterFile(
-                    joined, host::getClusterFile, () -> loop.call(adapter::getLayoutVersion))));
+            pollers.add(Thread.ofPlatform()
+                    .daemon()
+                    .start(() -> ClusterJoin.followClusterFile(
+                            joined, host::getClusterFile, () -> loop.call(adapter::getLayoutVersion))));
         }
         if (cluster.addedNodes().contains(node.name())) {
-            pollers.add(Thread.startVirtualThread(registration::maintainRegistration));
+            pollers.add(Thread.ofPlatform().daemon().start(registration::maintainRegistration));
         }
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
         httpServer = new HttpServer(

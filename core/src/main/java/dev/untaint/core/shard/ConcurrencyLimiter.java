@@ -8,7 +8,7 @@ import java.util.Collection;
  * <p>There is no limit until requests complete slowly for 400 ms on end while their number grows. A fence
  * or a log failover does not look like that: nothing completes during it, and the number falls after it. The limit then
  * starts at what the measured throughput clears within the target latency, falls in slow windows, rises in others, and
- * is lifted once it refuses nothing.
+ * is lifted once it refuses nothing, or nothing completes: requests that sleep or wait for an outage are no load.
  *
  * <p>Handlers share the shard's queues, so the one that tolerates the most latency would starve the others. While any
  * is slow, those that admit the largest share of their requests therefore lower their limits first.
@@ -80,7 +80,7 @@ final class ConcurrencyLimiter {
         saturated |= downstreamSaturated;
     }
 
-    /** Releases a request that did not run here. */
+    /** Releases a request whose latency says nothing about the load. */
     void cancel() {
         activeCount--;
     }
@@ -119,6 +119,7 @@ final class ConcurrencyLimiter {
 
     private void endWindow(long nowMillis, boolean anySlow, double maxShare) {
         boolean refused = refusedCount > 0;
+        boolean limiting = refused && (completedCount > 0 || isSlow(nowMillis));
         if (saturated) {
             limit = Math.max(1, Math.min(limit, MIN_LIMIT + activeCount) / 2);
         } else if (isToleratingBacklog()) {
@@ -133,7 +134,7 @@ final class ConcurrencyLimiter {
             baselineMillis = Math.min(baselineMillis, latencySumMillis / completedCount);
             targetMillis = Math.max(MIN_TARGET_MILLIS, BASELINE_FACTOR * baselineMillis);
         }
-        quietWindows = refused || saturated || limit == UNLIMITED ? 0 : quietWindows + 1;
+        quietWindows = limiting || saturated || limit == UNLIMITED ? 0 : quietWindows + 1;
         if (quietWindows >= RELEASE_WINDOWS) {
             limit = UNLIMITED;
         }

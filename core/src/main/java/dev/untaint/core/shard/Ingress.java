@@ -48,7 +48,11 @@ final class Ingress {
             budget.countRequest(-1, call.input.length);
             long latencyMillis = context.getMonotonicMillis() - startMillis;
             loadMeter.recordRequest(latencyMillis);
-            limiter.release(Math.max(0, latencyMillis - call.pausedMillis), call.saturated);
+            if (!call.saturated && (call.mayHaveOrphans || output.outcome().isInterruption())) {
+                limiter.cancel(); // It has waited for an outage, which need not affect the handler's other requests.
+            } else {
+                limiter.release(Math.max(0, latencyMillis - call.pausedMillis), call.saturated);
+            }
             if (call.leftToNextOwner && forwarded != null) {
                 session.send(
                         forwarded.senderNodeId,

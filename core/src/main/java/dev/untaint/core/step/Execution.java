@@ -21,6 +21,9 @@ public interface Execution {
         return true;
     }
 
+    /** Tells whether another attempt of the call could repeat the next step, if that ends with a deferral. */
+    default void setRepeatable(boolean repeatable) {}
+
     /** The call has ended in any way, and its output no longer waits for the log. */
     default void release() {}
 }

@@ -111,6 +111,17 @@ class ConcurrencyLimiterTest {
     }
 
     @Test
+    void limitIsLiftedWhileSleepingRequestsExceedIt() {
+        for (int index = 0; index < 200; index++) {
+            assertThat(limiter.tryAcquire()).isTrue();
+        }
+        limiter.release(1, true);
+        assertThat(runLoad(1_000, 1, CAPACITY).refusedCount()).isPositive();
+        runLoad(1_500, 1, CAPACITY);
+        assertThat(runLoad(1_000, 1, CAPACITY).refusedCount()).isZero();
+    }
+
+    @Test
     void downstreamSaturationLowersTheLimitAtOnce() {
         assertThat(limiter.tryAcquire()).isTrue();
         limiter.release(1, true);

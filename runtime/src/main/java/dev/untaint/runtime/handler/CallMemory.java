@@ -4,6 +4,8 @@ import dev.untaint.api.ErrorCode;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that a shard's running handlers can retain. A handler may keep all that it gets, so its input, the
@@ -14,6 +16,9 @@ final class CallMemory {
     /** A call below this size is not counted, so the usual call touches no shared state. */
     private static final int UNCOUNTED_BYTES = 16 << 10;
 
+    /** It is less for a child request's call, of which many more can wait. */
+    private static final int UNCOUNTED_CHILD_BYTES = 2 << 10;
+
     private static final long MAX_CALL_BYTES = 256 << 20;
 
     /** A call may hold this multiple of what it leaves free, so large calls are refused before small ones. */
@@ -21,52 +26,95 @@ final class CallMemory {
 
     private final AtomicLong freeBytes;
     private final long maxCallBytes;
+    private final ChildMemory childMemory;
 
     CallMemory(long budgetBytes) {
         freeBytes = new AtomicLong(budgetBytes);
         maxCallBytes = Math.min(MAX_CALL_BYTES, budgetBytes / (MAX_HELD_PER_FREE_BYTE + 1) * MAX_HELD_PER_FREE_BYTE);
+        childMemory = new ChildMemory(budgetBytes / 2);
     }
 
-    /** Without {@code mayBeRefused}, only the call's own size can fail it. */
-    Account openAccount(boolean mayBeRefused) {
-        return new Account(mayBeRefused);
+    Account openClientAccount() {
+        return new Account(null);
+    }
+
+    /** No client would repeat a child or a resubmitted request, so only the call's own size can fail it. */
+    Account openChildAccount(String handler, String callPath) {
+        int depth = callPath.isEmpty()
+                ? 0
+                : 1
+                        + (int) callPath.chars()
+                                .filter(character -> character == '.')
+                                .count();
+        return new Account(new ChildMemory.Category(handler, depth));
     }
 
     /** One call's share. */
     final class Account implements AutoCloseable {
-        private final boolean mayBeRefused;
+        /** Null for a call of a client's request. */
+        private final ChildMemory.@Nullable Category category;
+
+        private Consumer<String> shortageHandler = _ -> {};
         private long heldBytes;
         private long countedBytes;
         private boolean closed;
 
-        private Account(boolean mayBeRefused) {
-            this.mayBeRefused = mayBeRefused;
+        private Account(ChildMemory.@Nullable Category category) {
+            this.category = category;
+        }
+
+        /**
+         * {@code handler} gets the reason why the call should wait instead of growing. It throws to end the attempt. If
+         * it returns, a child request's call grows, and a client's fails.
+         * The handler's thread must call this.
+         */
+        void setShortageHandler(Consumer<String> handler) {
+            shortageHandler = handler;
         }
 
         /** Throws {@link UntaintException} if the call may not have {@code bytes} more. */
-        synchronized void reserve(long bytes) {
-            resize(heldBytes + bytes);
+        void reserve(long bytes) {
+            resize(getHeldBytes() + bytes);
         }
 
         /** Like {@link #reserve}, for a call that has dropped all else. Shrinking never fails. */
-        synchronized void resize(long newHeldBytes) {
+        void resize(long newHeldBytes) {
             if (newHeldBytes > maxCallBytes) {
                 throw new InvalidRequestException(
                         "the call's data exceeds the limit max_call_bytes: " + newHeldBytes + " > " + maxCallBytes);
             }
-            if (!closed && (newHeldBytes > UNCOUNTED_BYTES || countedBytes > 0)) {
+            if (category != null && mustWait(category, newHeldBytes)) {
+                shortageHandler.accept(describeShortage(newHeldBytes));
+            }
+            if (!trySetHeldBytes(newHeldBytes)) {
+                shortageHandler.accept(describeShortage(newHeldBytes));
+                throw new UntaintException(ErrorCode.UNAVAILABLE, describeShortage(newHeldBytes));
+            }
+        }
+
+        private synchronized long getHeldBytes() {
+            return heldBytes;
+        }
+
+        private synchronized boolean mustWait(ChildMemory.Category childCategory, long newHeldBytes) {
+            return newHeldBytes > Math.max(heldBytes, UNCOUNTED_CHILD_BYTES)
+                    && !childMemory.admitsGrowth(childCategory, countedBytes);
+        }
+
+        private synchronized boolean trySetHeldBytes(long newHeldBytes) {
+            int uncountedBytes = category == null ? UNCOUNTED_BYTES : UNCOUNTED_CHILD_BYTES;
+            if (!closed && (newHeldBytes > uncountedBytes || countedBytes > 0)) {
                 long remainingBytes = freeBytes.addAndGet(countedBytes - newHeldBytes);
-                if (mayBeRefused
-                        && newHeldBytes > heldBytes
-                        && newHeldBytes > remainingBytes * MAX_HELD_PER_FREE_BYTE) {
+                if (category != null) {
+                    childMemory.addBytes(category, newHeldBytes - countedBytes);
+                } else if (newHeldBytes > heldBytes && newHeldBytes > remainingBytes * MAX_HELD_PER_FREE_BYTE) {
                     freeBytes.addAndGet(newHeldBytes - countedBytes);
-                    throw new UntaintException(
-                            ErrorCode.UNAVAILABLE,
-                            "other calls hold the memory that this one needs: " + newHeldBytes + " bytes");
+                    return false;
                 }
                 countedBytes = newHeldBytes;
             }
             heldBytes = newHeldBytes;
+            return true;
         }
 
         @Override
@@ -74,5 +122,9 @@ final class CallMemory {
             resize(0);
             closed = true;
         }
+    }
+
+    private static String describeShortage(long bytes) {
+        return "other calls hold the memory that this one needs: " + bytes + " bytes";
     }
 }

@@ -42,6 +42,7 @@ final class HandlerThread implements Execution {
     private volatile boolean aborted;
     private volatile boolean inExchange;
     private volatile boolean resumable = true;
+    private volatile boolean repeatable = true;
 
     /** Creates an execution; {@code body} runs the handler, returns how its last step ends, and never throws. */
     HandlerThread(
@@ -91,6 +92,18 @@ final class HandlerThread implements Execution {
         return resumable;
     }
 
+    @Override
+    public void setRepeatable(boolean repeatable) {
+        this.repeatable = repeatable;
+    }
+
+    /** Ends this attempt of the call, unless no later one could continue it. */
+    void deferIfRepeatable(String reason) {
+        if (resumable && repeatable) {
+            suspend(new StepResult.Defer(reason));
+        }
+    }
+
     void markUnresumable() {
         resumable = false;
     }
@@ -116,6 +129,10 @@ final class HandlerThread implements Execution {
     StepContext suspend(StepResult result) {
         getStep();
         endStep(result);
+        if (result instanceof StepResult.Defer || result instanceof StepResult.Fail) {
+            aborted =
+                    true; // The shard neither resumes nor aborts a call that has ended, so the thread would never end.
+        }
         boolean interrupted = false;
         while (step == null && !aborted) {
             LockSupport.park(this);

@@ -38,7 +38,7 @@ public final class ServiceHost implements ServiceCode {
     private final ServiceTraits traits;
     private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker = new HandlerInvoker();
-    private final CallMemory callMemory = new CallMemory(Runtime.getRuntime().maxMemory() / 3);
+    private final CallMemory callMemory;
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
     private final Map<String, HandlerMetrics> handlerMetrics = new HashMap<>();
 
@@ -49,6 +49,23 @@ public final class ServiceHost implements ServiceCode {
             HandlerScheduler scheduler,
             ContextTickets tickets,
             boolean development) {
+        this(
+                service,
+                loop,
+                scheduler,
+                tickets,
+                development,
+                Runtime.getRuntime().maxMemory() / 3);
+    }
+
+    ServiceHost(
+            Service service,
+            NodeEventLoop loop,
+            HandlerScheduler scheduler,
+            ContextTickets tickets,
+            boolean development,
+            long callBudgetBytes) {
+        this.callMemory = new CallMemory(callBudgetBytes);
         this.tickets = tickets;
         this.service = service;
         this.loop = loop;
@@ -108,14 +125,19 @@ public final class ServiceHost implements ServiceCode {
     public Execution createExecution(Invocation invocation) {
         HandlerDefinition<?, ?> definition =
                 Objects.requireNonNull(service.handlers().get(invocation.handler()));
-        // No client would repeat a child or a resubmitted request, so the load of other calls must not fail it.
-        CallMemory.Account memory = callMemory.openAccount(HandlerInvoker.hasClient(invocation.request()));
+        CallMemory.Account memory = HandlerInvoker.hasClient(invocation.request())
+                ? callMemory.openClientAccount()
+                : callMemory.openChildAccount(invocation.handler(), invocation.callPath());
         HandlerMetrics metrics = Objects.requireNonNull(handlerMetrics.get(invocation.handler()));
         return new HandlerThread(
                 scheduler,
                 loop,
                 thread -> {
                     long startNanos = System.nanoTime();
+                    if (invocation.resumable()) {
+                        // A handler that caught a refusal would diverge from its record in the next attempt.
+                        memory.setShortageHandler(thread::deferIfRepeatable);
+                    }
                     StepResult result = invoker.invoke(
                             definition,
                             invocation,

@@ -101,9 +101,12 @@ public final class IngressGuard implements RequestHandler {
         }
         authenticationCount++;
         CompletableFuture<@Nullable String> result = new CompletableFuture<>();
-        Thread thread = Thread.startVirtualThread(() -> {
+        Thread thread = ThrottledThreads.startThread(() -> {
             try {
-                result.complete(serviceAuthenticator.authenticate(head.headers()::get));
+                // It may have timed out while it waited for a carrier thread.
+                if (!result.isDone()) {
+                    result.complete(serviceAuthenticator.authenticate(head.headers()::get));
+                }
             } catch (Throwable e) {
                 result.completeExceptionally(e);
             }

@@ -121,7 +121,7 @@ public final class Call {
     int callCount;
     int nextCalleeIndex;
     /** See {@link StepDetails#mayHaveOrphans}. */
-    boolean mayHaveOrphans;
+    public boolean mayHaveOrphans;
 
     public boolean underRepair;
     public boolean saturated;

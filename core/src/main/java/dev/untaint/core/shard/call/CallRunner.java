@@ -86,6 +86,7 @@ public final class CallRunner {
         if (call.attempt != null) {
             call.attempt.lastStepMillis = step.startMillis;
             call.attempt.observeReplies(call.callOutputs);
+            getExecution(call).setRepeatable(!call.attempt.awaitsEvent && !call.attempt.hasIncompleteRecord);
         }
         call.callOutputs = List.of();
         getExecution(call).resume(step.executor);

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
+    /** The limit for one type. */
     public static final int MAX_CONCURRENT_ATTEMPTS = 64;
 
     private static final Logger LOG = LoggerFactory.getLogger(Effects.class);
@@ -65,9 +66,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     private final List<PendingEffect> attempting = new ArrayList<>();
     private final Set<String> missingTypes = new HashSet<>();
-    private final BacklogMeter backlog = new BacklogMeter();
     private final DueQueueGroup<PendingEffect> queues;
-    private DueQueue<PendingEffect> waiting;
+    private final WaitingEffects waiting;
     private DueQueue<PendingEffect> unchecked;
     private DueQueue<PendingEffect> held;
     private DueQueue<PendingEffect> deferred;
@@ -83,7 +83,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         this.context = context;
         holds = new EffectHolds(session, context, host, this);
         queues = new DueQueueGroup<>(session, context, this);
-        waiting = queues.createQueue();
+        waiting = new WaitingEffects(queues);
         unchecked = queues.createQueue();
         held = queues.createQueue();
         deferred = queues.createQueue();
@@ -109,9 +109,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     /** Returns whether due effects are being loaded, and are therefore in neither of the two counts. */
     boolean isLoadingDueEffects() {
-        return queues.getRetiredCount() > 0
-                || (attempting.size() < MAX_CONCURRENT_ATTEMPTS
-                        && waiting.getSpilledFloorMillis() <= context.getDueClockMillis());
+        return queues.getRetiredCount() > 0 || waiting.isLoading(context.getDueClockMillis());
     }
 
     public long getHeapBytes() {
@@ -158,7 +156,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         pendingCount++;
         session.stream.runWhenDurable(position, () -> {
             if (entries.containsKey(entry.id)) {
-                backlog.onProduced(effect.emit().delayMillis());
+                waiting.getBacklog(entry).onProduced(effect.emit().delayMillis());
                 enqueueIfOwned(entry);
                 startAttempts();
             }
@@ -169,7 +167,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     public void releaseHeldEffects() {
         holds.releaseAll();
         draining = queues.retireQueue(draining);
-        waiting = queues.retireQueue(waiting);
+        waiting.retireQueues();
         requeueRetiredEntries();
     }
 
@@ -239,7 +237,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     public void onTick(long nowMillis) {
         startAttempts();
-        excessCount = backlog.updateExcessCount(nowMillis, waiting.hasDueEntry(context.getDueClockMillis()));
+        excessCount = waiting.updateExcessCount(nowMillis, context.getDueClockMillis());
         while (!removalPositions.isEmpty()
                 && removalPositions.get(removalPositions.firstLongKey()) <= session.storeWriter.getAppliedPosition()) {
             removalPositions.removeFirstLong();
@@ -255,11 +253,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             return;
         }
         long dueClockMillis = context.getDueClockMillis();
-        while (attempting.size() < MAX_CONCURRENT_ATTEMPTS) {
-            PendingEffect entry = waiting.poll(dueClockMillis);
-            if (entry == null) {
-                break;
-            }
+        for (PendingEffect entry = waiting.poll(dueClockMillis); entry != null; entry = waiting.poll(dueClockMillis)) {
             dispatchEntry(entry);
         }
         startChecks(unchecked, Long.MAX_VALUE, false);
@@ -347,7 +341,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         } else if (host.isMemberEffect(entry.id)) {
             retryLater(entry); // The repair removes it.
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
-            backlog.onDeferred();
+            waiting.getBacklog(entry).onDeferred();
             unchecked.add(entry);
         } else if (context.code.hasEffectType(type)) {
             startAttempt(entry);
@@ -381,6 +375,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
         entry.state = State.ATTEMPTING;
         attempting.add(entry);
+        waiting.countAttempt(1, entry);
         session.stream.awaitDurable(entry.spillPosition, () -> executeIfOwner(entry));
     }
 
@@ -397,11 +392,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     private void endAttempt(PendingEffect entry, boolean succeeded) {
         attempting.remove(entry);
+        waiting.countAttempt(-1, entry);
         entry.state = State.ATTEMPTED;
         context.count(succeeded ? Counter.EFFECTS_EXECUTED : Counter.EFFECT_ATTEMPTS_FAILED);
         // After a split, the effect's new owner repeats the attempt, and records its result.
         if (entries.containsKey(entry.id) && succeeded && !host.isKeyDrained(entry.stored.key())) {
-            backlog.onConsumed();
+            waiting.getBacklog(entry).onConsumed();
             lastExecutionPosition = session.stream.append(new StreamRecord.EffectExecuted(entry.id));
             remove(entry.id, lastExecutionPosition);
         } else if (entries.containsKey(entry.id)) {
