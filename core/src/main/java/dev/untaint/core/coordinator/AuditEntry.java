@@ -4,6 +4,9 @@ package dev.untaint.core.coordinator;
 public record AuditEntry(long sequence, Action action, String outcome) {
     public static final String ACCEPTED = "accepted";
 
+    /** The outcome of an action for which the actor lacks the role. */
+    public static final String FORBIDDEN = "forbidden";
+
     /** The name of the action that only reads, and that a viewer can therefore repeat at will. */
     public static final String EXPORT = "export";
 

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The newest audit entries. Beyond its limit it moves the oldest to the process log, and lists their number last.
- * Exports have a limit of their own, so a viewer cannot push the operators' actions out.
+ * Exports and forbidden actions have a limit of their own, so a viewer cannot push the operators' actions out.
  */
 final class AuditLog {
     static final int MAX_EXPORTS = 10_000;
@@ -68,7 +68,8 @@ final class AuditLog {
     }
 
     private void putEntry(AuditEntry entry) {
-        boolean export = entry.action().name().equals(AuditEntry.EXPORT);
+        boolean export = entry.action().name().equals(AuditEntry.EXPORT)
+                || entry.outcome().equals(AuditEntry.FORBIDDEN);
         ArrayDeque<Long> sequences = export ? exportSequences : changeSequences;
         entries.put(entry.sequence(), entry);
         sequences.add(entry.sequence());

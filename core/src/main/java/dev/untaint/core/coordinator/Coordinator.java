@@ -169,7 +169,8 @@ public final class Coordinator implements ReplicatedStateMachine {
         return new PlacementStatus(
                 state.getLayout().getTopology(),
                 state.getPlacement().createSnapshot(),
-                leader == null ? Map.of() : leader.getPlacementControl().listReports());
+                leader == null ? Map.of() : leader.getPlacementControl().listReports(),
+                leader != null && leader.getPlacementControl().awaitsHeartbeats());
     }
 
     public boolean hasMember(int nodeId) {

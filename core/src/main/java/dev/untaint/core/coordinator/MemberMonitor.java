@@ -70,6 +70,11 @@ final class MemberMonitor {
         }
     }
 
+    /** Returns whether this term is so young that a live member may not have reported yet. */
+    boolean awaitsHeartbeats() {
+        return monotonicMillis.getAsLong() - startMillis < SUSPECT_MILLIS;
+    }
+
     /** Returns null unless the member has reported recently. */
     @Nullable MemberReport findReport(int nodeId) {
         Entry entry = entries.get(nodeId);

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface MetadataCommand {
     Codec<MetadataCommand> CODEC = new VersionedCodec<>(MetadataCommand.class);
 
-    /** An empty {@code idempotencyKey} always creates a repair. {@code maxOpenIds} bounds the ids of all open repairs' selectors, unless it is 0. */
+    /**
+     * An empty {@code idempotencyKey} always creates a repair. {@code maxOpenIds} bounds the ids of all open repairs'
+     * selectors, unless it is 0.
+     */
     @Tag(0)
     record Create(
             Selector selector,
@@ -79,6 +82,10 @@ public sealed interface MetadataCommand {
     /** An encoded command and its audit entry, in one record, so that neither exists without the other. */
     @Tag(8)
     record Audited(AuditEntry.Action action, byte[] command) implements MetadataCommand {}
+
+    /** Changes nothing, and fails with {@code reason}. It carries the audit entry of an action that a node refused. */
+    @Tag(12)
+    record Refuse(String reason) implements MetadataCommand {}
 
     @Tag(9)
     record AddToken(AdminToken token) implements MetadataCommand {}

@@ -135,6 +135,7 @@ final class MetadataState {
                 yield new Accepted(0);
             }
             case MetadataCommand.Barrier _ -> new Accepted(0);
+            case MetadataCommand.Refuse(String reason) -> new CommandResult.Conflict(reason);
             case MetadataCommand.PlacementCommand placementCommand -> placement.apply(placementCommand);
             case MetadataCommand.ReplaceReplica(Replacement replacement) -> replaceReplica(replacement);
             case MetadataCommand.LayoutCommand layoutCommand ->

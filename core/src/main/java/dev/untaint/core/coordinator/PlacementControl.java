@@ -85,6 +85,14 @@ final class PlacementControl {
                 .anyMatch(shard -> isNewOwner(senderNodeId, shard, table.getAssignment(shard.shardId())));
     }
 
+    /** Returns whether a member lacks a report, and has not had the time for one in this term. */
+    boolean awaitsHeartbeats() {
+        return monitor.awaitsHeartbeats()
+                && table.streamMembers()
+                        .anyMatch(member ->
+                                member.state() != Member.State.REMOVED && monitor.findReport(member.nodeId()) == null);
+    }
+
     /** Returns the recent reports by node id. */
     Map<Integer, MemberReport> listReports() {
         Map<Integer, MemberReport> reports = new TreeMap<>();

@@ -6,8 +6,16 @@ import dev.untaint.core.placement.ShardReport;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The placement as a replica of the metadata group knows it. Only the leader has {@code reports}, by node id. */
-public record PlacementStatus(Topology topology, PlacementState.Snapshot state, Map<Integer, MemberReport> reports) {
+/**
+ * The placement as a replica of the metadata group knows it. Only the leader has {@code reports}, by node id.
+ *
+ * @param awaitsHeartbeats the leader is new, so a missing report does not mean that its process is down
+ */
+public record PlacementStatus(
+        Topology topology,
+        PlacementState.Snapshot state,
+        Map<Integer, MemberReport> reports,
+        boolean awaitsHeartbeats) {
     /** Returns null unless the process has recently reported the shard. */
     public @Nullable ShardReport findShardReport(int nodeId, int shardId) {
         MemberReport report = reports.get(nodeId);

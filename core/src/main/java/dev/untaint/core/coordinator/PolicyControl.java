@@ -101,8 +101,8 @@ public final class PolicyControl {
     }
 
     /**
-     * Returns the time of the containments' oldest member, or {@link Long#MAX_VALUE}. While they are not traced, it is at
-     * most the start of a selector that was created with the oldest containment.
+     * Returns the time of the containments' oldest member, or {@link Long#MAX_VALUE}. While they are not traced, it is
+     * at most the start of a selector that was created with the oldest containment.
      */
     public long findContainedFromMillis() {
         List<Containment> containments = getPolicy().containments();
@@ -144,6 +144,11 @@ public final class PolicyControl {
         return List.of(
                 Optional.ofNullable(state.getPolicies().findResubmission(repairId)),
                 streamReports().mapToLong(PolicyReport::worklistDigest).sum());
+    }
+
+    /** Returns a number that increases whenever a resubmission starts or ends, among other changes. */
+    public long getPolicyVersion() {
+        return getPolicy().version();
     }
 
     public boolean isContained(String principal) {

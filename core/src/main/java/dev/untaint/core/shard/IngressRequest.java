@@ -45,8 +45,8 @@ public record IngressRequest(
         limits.checkName("handler name", handler);
         limits.checkInput("input", input);
         limits.checkName("principal", principal);
-        if (idempotencyKey != null && limits.checkName("Idempotency-Key", idempotencyKey) == 0) {
-            throw new StepException(Outcome.INVALID_REQUEST, "Idempotency-Key must not be empty");
+        if (idempotencyKey != null) {
+            checkIdempotencyKey(idempotencyKey, limits);
         }
         HandlerInfo info = code.findHandler(handler);
         if (info == null || !info.exposed()) {
@@ -54,6 +54,18 @@ public record IngressRequest(
                     Outcome.INVALID_REQUEST, "service " + service + " has no public handler " + handler);
         }
         return info;
+    }
+
+    /** HTTP servers decode a header as ISO 8859-1, so each character of such a key stands for one byte. */
+    private static void checkIdempotencyKey(String key, Limits limits) {
+        if (key.isEmpty()) {
+            throw new StepException(Outcome.INVALID_REQUEST, "Idempotency-Key must not be empty");
+        }
+        if (key.chars().anyMatch(unit -> unit > 0xFF)) {
+            limits.checkName("Idempotency-Key", key);
+        } else {
+            limits.checkNameBytes("Idempotency-Key", key.length());
+        }
     }
 
     public IngressRequest markResent() {

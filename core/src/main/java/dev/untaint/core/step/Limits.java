@@ -87,8 +87,12 @@ public record Limits(
             }
             bytes += unit < 0x800 ? 1 : 2;
         }
-        check(kind, bytes, "max_key_bytes", maxKeyBytes);
+        checkNameBytes(kind, bytes);
         return (int) bytes;
+    }
+
+    public void checkNameBytes(String kind, long bytes) {
+        check(kind, bytes, "max_key_bytes", maxKeyBytes);
     }
 
     void checkValue(Value value) {

@@ -51,6 +51,17 @@ class AdminRecordsTest {
         assertThat(entries.getLast().action().name()).isEqualTo("repair.apply");
     }
 
+    @Test
+    void forbiddenActionsDoNotPushOtherActionsOutOfTheAuditLog() {
+        applyAudited("repair.apply", new MetadataCommand.Refuse("the plan has grown"));
+        for (int count = 0; count < AuditLog.MAX_CHANGES; count++) {
+            applyAudited("repair.apply", new MetadataCommand.Refuse(AuditEntry.FORBIDDEN));
+        }
+
+        assertThat(state.getAdminRecords().listAuditEntries(2, 1).getFirst().outcome())
+                .isEqualTo("the plan has grown");
+    }
+
     private void applyAudited(String name, MetadataCommand command) {
         state.apply(new MetadataCommand.Audited(
                 new AuditEntry.Action(1, "root", name, "target", ""), MetadataCommand.CODEC.encode(command)));

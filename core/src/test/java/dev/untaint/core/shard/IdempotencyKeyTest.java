@@ -61,6 +61,16 @@ class IdempotencyKeyTest extends ShardFixture {
     }
 
     @Test
+    void limitOfTheKeyCountsTheBytesOfItsHeader() {
+        String header = new String("é".repeat(512).getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+
+        assertThat(getOutcome(submit("k", "increment", "alice", NO_INPUT, header)))
+                .isEqualTo(Outcome.OK);
+        assertThat(getBody(submit("k", "increment", "alice", NO_INPUT, header + "x")))
+                .contains("1025 > 1024");
+    }
+
+    @Test
     void keyIsScopedByPrincipalAndTargetAndRequiresTheSameBody() {
         submit("k", "increment", "alice", NO_INPUT, "key");
 

@@ -8,6 +8,7 @@ import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.selection.SelectionException;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.access.AuditEndpoints;
+import dev.untaint.server.admin.access.RefusalAudit;
 import dev.untaint.server.admin.access.TokenEndpoints;
 import dev.untaint.server.admin.cache.Reports;
 import dev.untaint.server.admin.cluster.ChildEndpoints;
@@ -80,12 +81,14 @@ public final class AdminServer implements AutoCloseable {
     private final AdminServices services;
     private final ScanThreads scans = new ScanThreads();
     private final Reports reports;
+    private final RefusalAudit refusals;
     private final Javalin server;
 
     public AdminServer(NodeReplicas replicas, Supplier<ClusterFile> cluster, Supplier<NodeReport> report) {
         this.replicas = replicas;
         services = AdminServices.create(replicas, cluster);
         reports = new Reports(services);
+        refusals = new RefusalAudit(services);
         server = Javalin.create(config -> {
             configureNodeServer(config, cluster.get(), cluster.get().getNode(replicas.getNodeName()), report);
             ConsoleFiles.register(config);
@@ -147,6 +150,7 @@ public final class AdminServer implements AutoCloseable {
         new ChildEndpoints(services).register(routes);
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);
+        refusals.register(routes);
         new LossEndpoints(services, cluster).register(routes);
         new ClusterEndpoints(services).register(routes);
         new HistoryEndpoints(services).register(routes);
@@ -167,6 +171,7 @@ public final class AdminServer implements AutoCloseable {
 
     private void respondWithError(Exception failure, Context context) {
         ApiException error = toApiException(failure, context);
+        refusals.recordRefusal(context, error);
         if (!context.res().isCommitted()) {
             context.res().resetBuffer();
             Json.respond(

@@ -50,24 +50,20 @@ public final class AuditEndpoints {
                 QueryCheck.acceptList(FILTERS));
         routes.get("/v1/audit-sequence", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::respondWithSequence));
         routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
-        routes.beforeMatched("/v1/history", context -> recordClusterExport(context, "history"));
-        for (String list : List.of("requests", "key-history")) {
+        for (String list : List.of("history", "requests", "key-history")) {
             routes.beforeMatched("/v1/" + list, context -> {
-                if (!Lists.isPaged(context)) {
-                    recordClusterExport(context, list);
+                if (!Lists.isPaged(context) && !Routing.isGroupCall(context)) {
+                    recordClusterExport(leaders, context);
                 }
             });
         }
     }
 
-    private void recordClusterExport(Context context, String list) throws IOException {
-        if (!Routing.isGroupCall(context)) {
-            recordExport(
-                    leaders,
-                    context,
-                    "cluster",
-                    context.queryString() == null ? list : list + "?" + context.queryString());
-        }
+    /** Records that the caller of {@code context} exports the list at its path. */
+    public static void recordClusterExport(LeaderClient leaders, Context context) throws IOException {
+        String list = context.path().substring("/v1/".length());
+        recordExport(
+                leaders, context, "cluster", context.queryString() == null ? list : list + "?" + context.queryString());
     }
 
     /** Records that the caller of {@code context} exports a list of a repair. */

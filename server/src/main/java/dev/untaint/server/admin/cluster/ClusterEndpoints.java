@@ -5,6 +5,7 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.GroupCalls;
@@ -56,6 +57,14 @@ public final class ClusterEndpoints {
                 "/v1/status",
                 routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus),
                 QueryCheck.accept("group"));
+        routes.get(
+                "/v1/log-nodes",
+                context -> Lists.stream(
+                        context,
+                        List.of(),
+                        sink -> leaders.probeLogNodes()
+                                .forEach((name, isReady) -> sink.accept(
+                                        Json.createObject().put("name", name).put("ready", isReady)))));
         routes.get(
                 "/v1/coordinator",
                 routing.onCoordinator(

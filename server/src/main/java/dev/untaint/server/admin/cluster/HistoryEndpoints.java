@@ -7,6 +7,7 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.KeySlice;
 import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.HistoryJson;
 import dev.untaint.server.admin.format.Json;
@@ -18,6 +19,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -71,9 +73,12 @@ public final class HistoryEndpoints {
     }
 
     /** The parameter {@code shard_ids} limits the export to those shards, so that clients can export in parallel. */
-    private Routing.ListWriter prepareLines(Context context) {
+    private Routing.ListWriter prepareLines(Context context) throws IOException {
         IntPredicate isSelected = parseShardIds(context.queryParam("shard_ids"));
         History history = readHistory();
+        if (!Routing.isPartOfClusterCall(context)) {
+            AuditEndpoints.recordClusterExport(services.leaders(), context);
+        }
         long endOffset = history.getEndOffset();
         return json -> {
             HistoryJson lines = new HistoryJson(json, services.getTopology(), false);
@@ -90,7 +95,7 @@ public final class HistoryEndpoints {
         Json.respond(context, new OffsetRange(history.getStartOffset(), history.getEndOffset()));
     }
 
-    private void getPage(Context context, History history) {
+    private void getPage(Context context, History history) throws IOException {
         long fromOffset = parseOffset(context, "from_offset");
         long toOffset = parseOffset(context, "to_offset");
         KeySlice keys = parseKeySlice(context.queryParam("key_slice"));
@@ -112,6 +117,7 @@ public final class HistoryEndpoints {
         if (fromOffset < history.getStartOffset()) {
             throw new ApiException(HttpStatus.GONE, "expired", "the record at offset " + fromOffset + " has expired");
         }
+        AuditEndpoints.recordClusterExport(services.leaders(), context);
         try (var zstd = new ZstdCompressCtx()) {
             context.contentType("application/zstd")
                     .result(zstd.setLevel(ZSTD_LEVEL).setChecksum(true).compress(page.toByteArray()));

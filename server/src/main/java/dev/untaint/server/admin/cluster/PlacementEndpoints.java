@@ -62,6 +62,7 @@ public final class PlacementEndpoints {
             int protocolVersion,
             long moveCount,
             long failoverCount,
+            boolean awaitsHeartbeats,
             List<ProcessJson> processes,
             List<ShardJson> shards,
             List<MoveJson> moves) {}
@@ -79,6 +80,7 @@ public final class PlacementEndpoints {
                             .reduce(ProtocolVersions.SUPPORTED.max(), Math::min),
                     status.state().moveCount(),
                     status.state().failoverCount(),
+                    status.awaitsHeartbeats(),
                     members.stream().map(this::describeProcess).toList(),
                     status.topology().getShards().stream()
                             .map(this::describeShard)

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
@@ -139,6 +140,20 @@ public final class Json {
     /** Returns the request id in a member of {@code row}, or {@link Ids#NONE} if the member is null. */
     public static long getRequestId(JsonNode row, String member) {
         return Ids.parseRequestId(getText(row, member));
+    }
+
+    /** Returns a string member of the object in {@code body} without building its tree, or else an empty string. */
+    public static String readTextMember(byte[] body, String name) {
+        try (JsonParser parser = BODY_MAPPER.createParser(body)) {
+            parser.nextToken();
+            for (String member = parser.nextName(); member != null; member = parser.nextName()) {
+                if (parser.nextToken() == JsonToken.VALUE_STRING && member.equals(name)) {
+                    return parser.getString();
+                }
+                parser.skipChildren();
+            }
+            return "";
+        }
     }
 
     /** Returns a member as text, which is empty if the member is null or missing. */

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -85,42 +86,60 @@ final class CsvIds {
                                 != null);
     }
 
-    /** Finds the first line that names a column of ids. The lines above it are titles, unless one has an id. */
+    /**
+     * Finds the first line that names a column of ids. The lines above it are titles, unless one has an id. A line with
+     * only that name is a title too, if a header with several names follows.
+     */
     private static Header findHeader(String prefix) {
         List<String> lines = prefix.lines()
                 .takeWhile(line -> WORD.matcher(line)
                         .results()
                         .allMatch(word -> IdCollector.findKind(word.group().toLowerCase(Locale.ROOT)) == null))
                 .toList();
+        Header singleName = null;
         for (int index = 0; index < lines.size(); index++) {
-            char delimiter = findDelimiter(lines.get(index));
-            String[] names =
-                    removeQuotedDelimiters(lines.get(index)).split(Pattern.quote(String.valueOf(delimiter)), -1);
-            for (IdKind kind : IdKind.values()) {
-                int[] columns = IntStream.range(0, names.length)
-                        .filter(column -> IdKind.findByName(names[column]) == kind)
-                        .toArray();
-                if (columns.length > 1) {
-                    throw new IllegalArgumentException("line " + (index + 1) + " names two columns of ids; keep one");
-                } else if (columns.length == 1) {
-                    return new Header(index + 1, delimiter, columns[0], names.length, kind);
+            for (char delimiter : listDelimiters(lines.get(index))) {
+                String[] names =
+                        removeQuotedDelimiters(lines.get(index)).split(Pattern.quote(String.valueOf(delimiter)), -1);
+                Header header = parseHeader(index + 1, delimiter, names);
+                if (header != null
+                        && Stream.of(names).filter(name -> !name.isBlank()).count() > 1) {
+                    return header;
                 }
+                singleName = singleName == null ? header : singleName;
             }
         }
-        return new Header(0, findDelimiter(prefix), 0, 1, null);
+        return singleName != null
+                ? singleName
+                : new Header(0, listDelimiters(prefix).getFirst(), 0, 1, null);
     }
 
-    /** Returns the most frequent delimiter outside quotes. */
-    private static char findDelimiter(String text) {
+    private static @Nullable Header parseHeader(int lineNumber, char delimiter, String[] names) {
+        for (IdKind kind : IdKind.values()) {
+            int[] columns = IntStream.range(0, names.length)
+                    .filter(column -> IdKind.findByName(names[column]) == kind)
+                    .toArray();
+            if (columns.length > 1) {
+                throw new IllegalArgumentException("line " + lineNumber + " names two columns of ids; keep one");
+            } else if (columns.length == 1) {
+                return new Header(lineNumber, delimiter, columns[0], names.length, kind);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the delimiters that occur outside quotes, the most frequent first, or else the comma. */
+    private static List<Character> listDelimiters(String text) {
         String unquoted = removeQuotedDelimiters(text);
-        return (char) DELIMITERS
+        List<Character> delimiters = DELIMITERS
                 .chars()
-                .boxed()
-                .max(Comparator.comparingLong(delimiter -> unquoted.chars()
+                .filter(delimiter -> unquoted.indexOf(delimiter) >= 0)
+                .mapToObj(delimiter -> (char) delimiter)
+                .sorted(Comparator.comparingLong(delimiter -> -unquoted.chars()
                         .filter(character -> character == delimiter)
                         .count()))
-                .orElseThrow()
-                .intValue();
+                .toList();
+        return delimiters.isEmpty() ? List.of(',') : delimiters;
     }
 
     private static String removeQuotedDelimiters(String text) {

@@ -90,14 +90,17 @@ public final class ContainmentEndpoints {
         LiftRequest request = Json.readBody(context, LiftRequest.class);
         String principal = requirePrincipal(request.principal);
         ContainmentStatus status = local.readPolicy(PolicyControl::getContainmentStatus);
-        if (status.findContainment(principal) != null) {
+        boolean isContained = status.findContainment(principal) != null;
+        if (isContained) {
             checkMaxHeld(status, request.maxHeld);
         }
         local.submit(
                 context,
                 "containment.lift",
                 "principal " + principal,
-                describeHeld(status),
+                isContained
+                        ? "by all containments together, " + describeHeld(status)
+                        : "the principal was not contained, so nothing changed",
                 new MetadataCommand.Lift(principal));
         respondWithStatus(context);
     }
@@ -113,7 +116,10 @@ public final class ContainmentEndpoints {
         if (status.heldEffects() + status.heldChildren() > maxHeld
                 || !status.uncounted().isEmpty()) {
             throw ApiException.createConflict(
-                    "nothing was released: at most " + maxHeld + " were confirmed, but " + describeHeld(status));
+                    "nothing was released: at most " + maxHeld + " were confirmed, but " + describeHeld(status)
+                            + (status.uncounted().isEmpty()
+                                    ? ""
+                                    : ". Try again when they respond, or give no maximum to release any number"));
         }
     }
 

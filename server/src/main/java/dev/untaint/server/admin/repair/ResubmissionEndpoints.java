@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.repair;
 
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.ResubmissionStatus;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.server.admin.format.ApiException;
@@ -20,13 +21,21 @@ import org.jspecify.annotations.Nullable;
 /** The calls that start and show the resubmission of a repair. */
 public final class ResubmissionEndpoints {
     private static final String PATH = "/v1/repairs/{id}/resubmission";
+    private static final String NOT_STARTED = "not_started";
+    private static final String RUNNING = "running";
+    private static final String DONE = "done";
+    private static final List<String> STATES = List.of(NOT_STARTED, RUNNING, DONE);
     private static final int DEFAULT_RATE = 500;
     private static final int MAX_RATE = 100_000;
 
-    private record StartRequest(@Nullable Integer requestsPerSecond, boolean retryFailed) {}
+    private record StartRequest(
+            @Nullable Integer requestsPerSecond,
+            boolean retryFailed,
+            @Nullable String reviewedState) {}
 
     private record StatusJson(
             String state,
+            long revision,
             @Nullable Integer requestsPerSecond,
             List<String> waitingFor,
             long undoneRequests,
@@ -53,13 +62,19 @@ public final class ResubmissionEndpoints {
 
     private void startResubmission(Context context) throws InterruptedException {
         StartRequest request = context.bodyAsBytes().length == 0
-                ? new StartRequest(null, false)
+                ? new StartRequest(null, false, null)
                 : Json.readBody(context, StartRequest.class);
         int rate = Objects.requireNonNullElse(request.requestsPerSecond, DEFAULT_RATE);
         if (rate < 0 || rate > MAX_RATE) {
             throw ApiException.createInvalid("requests_per_second must be in 0.." + MAX_RATE + ", but is " + rate);
         }
         long id = Parameters.getRepairId(context);
+        String reviewedState = request.reviewedState;
+        if (reviewedState != null) {
+            requireState(id, reviewedState);
+        }
+        // The resubmission may end before the command commits, and a change of the rate must not start a retry.
+        boolean repeatsIfDone = reviewedState == null || reviewedState.equals(DONE);
         String details =
                 rate + " requests per second and shard" + (request.retryFailed ? ", retrying failed ones" : "");
         local.submit(
@@ -67,17 +82,37 @@ public final class ResubmissionEndpoints {
                 "repair.resubmit",
                 "repair " + id,
                 details,
-                new MetadataCommand.Resubmit(id, rate, request.retryFailed, true));
+                new MetadataCommand.Resubmit(id, rate, request.retryFailed, repeatsIfDone));
         respondWithStatus(context);
+    }
+
+    private void requireState(long repairId, String reviewedState) {
+        if (!STATES.contains(reviewedState)) {
+            throw ApiException.createInvalid("reviewed_state must be one of " + STATES + ", but is " + reviewedState);
+        }
+        String state = describeState(findStatus(repairId));
+        if (!state.equals(reviewedState)) {
+            throw ApiException.createStaleReview("nothing was changed: the resubmission was " + reviewedState
+                    + " when it was reviewed, and is " + state + " now");
+        }
+    }
+
+    private @Nullable ResubmissionStatus findStatus(long repairId) {
+        return local.readPolicy(policy -> Optional.ofNullable(policy.findResubmissionStatus(repairId)))
+                .orElse(null);
+    }
+
+    private static String describeState(@Nullable ResubmissionStatus status) {
+        return status == null ? NOT_STARTED : status.resubmission().result() == null ? RUNNING : DONE;
     }
 
     private void respondWithStatus(Context context) throws InterruptedException {
         long id = Parameters.getRepairId(context);
         long undoneCount = local.getStatus(id).counts().taintedRequests();
-        ResubmissionStatus status = local.readPolicy(policy -> Optional.ofNullable(policy.findResubmissionStatus(id)))
-                .orElse(null);
+        long revision = local.readPolicy(PolicyControl::getPolicyVersion);
+        ResubmissionStatus status = findStatus(id);
         if (status == null) {
-            Json.respond(context, new StatusJson("not_started", null, List.of(), undoneCount, 0, 0, 0, 0));
+            Json.respond(context, new StatusJson(NOT_STARTED, revision, null, List.of(), undoneCount, 0, 0, 0, 0));
             return;
         }
         ResubmissionProgress progress = status.resubmission().result() == null
@@ -86,7 +121,8 @@ public final class ResubmissionEndpoints {
         Json.respond(
                 context,
                 new StatusJson(
-                        status.resubmission().result() == null ? "running" : "done",
+                        describeState(status),
+                        revision,
                         status.resubmission().requestsPerSecond(),
                         status.waitingFor(),
                         undoneCount,

@@ -15,18 +15,19 @@ import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.cache.WorklistSection;
-import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.format.RequestRows;
+import dev.untaint.server.admin.format.SortedPage;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -120,13 +121,21 @@ public final class ResubmissionLists {
         Parameters.checkChoice(context, "reason", REASONS);
         Predicate<JsonNode> filter = services.createFilter(context, columns);
         long repairId = Parameters.getRepairId(context);
-        if (Lists.isPaged(context)) {
-            throw ApiException.createInvalid("the list " + name + " has no pages; omit limit and cursor");
-        }
         ReportEndpoints.requireClosure(services.leaders(), repairId);
-        AuditEndpoints.recordExport(services.leaders(), context, repairId, name);
         Lists.RowSource merged = services.groups().merge(GroupReportEndpoints.getPath(repairId, name));
         Lists.RowSource rows = name.equals(REQUESTS) ? FinalResults.selectRows(merged) : merged;
+        if (Lists.isPaged(context)) {
+            Json.respond(
+                    context,
+                    SortedPage.selectPage(
+                            rows,
+                            filter,
+                            row -> getSortKey(name, row),
+                            context.queryParam("cursor"),
+                            Lists.getLimit(context)));
+            return;
+        }
+        AuditEndpoints.recordExport(services.leaders(), context, repairId, name);
         Lists.stream(
                 context,
                 columns,
@@ -135,6 +144,14 @@ public final class ResubmissionLists {
                         sink.accept(row);
                     }
                 }));
+    }
+
+    /** A request has one row, which a retry changes. It can have many withheld operations, which never change. */
+    private static String getSortKey(String listName, ObjectNode row) {
+        String originalId = Json.getText(row, "original_request_id");
+        return listName.equals(REQUESTS)
+                ? originalId
+                : originalId + "-" + UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(row));
     }
 
     private static @Nullable ObjectNode convertResult(ShardInfo shard, StreamRecord.Resubmitted record) {

@@ -36,6 +36,9 @@ public final class AccessControl {
     /** A POST to these changes nothing. */
     private static final List<String> READ_ONLY_PATHS = List.of(ID_FILES_PATH, SELECTIONS_PATH);
 
+    private static final Pattern PUBLIC_GROUP_PATH =
+            Pattern.compile("/v1/(history(/replica)?(/offsets|/page)?|groups/\\d+/accept-loss)/?");
+
     /** RFC 9110, 11.4. */
     private static final Pattern SCHEME_FORMAT = Pattern.compile("^(?i)bearer +");
 
@@ -65,6 +68,10 @@ public final class AccessControl {
 
     public static Identity getIdentity(Context context) {
         return Objects.requireNonNull(context.attribute(IDENTITY_ATTRIBUTE));
+    }
+
+    public static boolean isAuthenticated(Context context) {
+        return context.attribute(IDENTITY_ATTRIBUTE) != null;
     }
 
     public static void requireOperator(Context context) {
@@ -107,13 +114,19 @@ public final class AccessControl {
             throw createUnauthorized(context);
         }
         context.attribute(IDENTITY_ATTRIBUTE, identity);
-        if ((Routing.isGroupCall(context) || context.path().startsWith(INTERNAL_PATH))
-                && !identity.name.equals(ROOT_NAME)) {
+        boolean isInternal = context.path().startsWith(INTERNAL_PATH)
+                || (Routing.isGroupCall(context) && !isPublicGroupCall(context));
+        if (isInternal && !identity.name.equals(ROOT_NAME)) {
             throw new ApiException(HttpStatus.FORBIDDEN, "forbidden", "the call needs the root token");
         }
         if (!context.method().equals(HandlerType.GET) && !READ_ONLY_PATHS.contains(context.path())) {
             requireOperator(context);
         }
+    }
+
+    /** Returns whether a client may make the call on one log group, whose nodes need not know the named tokens. */
+    private static boolean isPublicGroupCall(Context context) {
+        return PUBLIC_GROUP_PATH.matcher(context.path()).matches();
     }
 
     private @Nullable Identity findIdentity(Context context, String header) throws IOException {
@@ -132,7 +145,7 @@ public final class AccessControl {
             local.confirmLeadership(context);
             return findOwner(local.listTokens(), hash);
         } catch (ApiException error) {
-            if (LeaderClient.isForwarded(context)) {
+            if (LeaderClient.isForwarded(context) && !isPublicGroupCall(context)) {
                 throw error;
             }
             return askCoordinator(authorization);

@@ -21,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -43,6 +45,7 @@ public final class LeaderClient implements AutoCloseable {
     /** A leader with another layout version than this header's responds with 412. */
     static final String LAYOUT_VERSION_HEADER = "Untaint-Layout-Version";
 
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final String FORWARDED_HEADER = "Untaint-Forwarded";
 
     private final HttpClient http;
@@ -149,7 +152,13 @@ public final class LeaderClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(
-            Map<String, String> headers, int group, String method, String target, byte[] body, Duration timeout, Runnable beforeAttempt) {
+            Map<String, String> headers,
+            int group,
+            String method,
+            String target,
+            byte[] body,
+            Duration timeout,
+            Runnable beforeAttempt) {
         List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
         int first = leaderReplicas.getOrDefault(group, 0);
         List<String> failures = new ArrayList<>();
@@ -184,6 +193,24 @@ public final class LeaderClient implements AutoCloseable {
         }
         String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
         throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
+    }
+
+    /** Returns by name whether each log node says that it is ready, within {@link #READY_TIMEOUT}. */
+    public Map<String, Boolean> probeLogNodes() {
+        Map<String, CompletableFuture<Boolean>> probes = new TreeMap<>();
+        for (LogNodeConfig node : cluster.get().getLogNodes()) {
+            HttpRequest request = HttpRequest.newBuilder(node.adminUrl().resolve("/health/ready"))
+                    .timeout(READY_TIMEOUT)
+                    .build();
+            probes.put(
+                    node.name(),
+                    http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                            .handle((response, error) ->
+                                    error == null && response.statusCode() == HttpStatus.OK.getCode()));
+        }
+        Map<String, Boolean> results = new TreeMap<>();
+        probes.forEach((name, probe) -> results.put(name, probe.join()));
+        return results;
     }
 
     @Override

@@ -37,6 +37,7 @@ public final class LocalReplicas {
 
     private static final int MAX_AUDIT_TEXT_LENGTH = 2_000;
 
+    private static final String AUDITED_ATTRIBUTE = "audited";
     private static final String CONFIRMED_ATTRIBUTE = "leadership-confirmed";
 
     private final NodeReplicas replicas;
@@ -139,6 +140,7 @@ public final class LocalReplicas {
         // A client can delay its body, and so its command, until after the revocation of its token.
         AccessControl.requireUnrevoked(context, listTokens());
         StaleCalls.requireConnectedClient(context);
+        context.attribute(AUDITED_ATTRIBUTE, true);
         return submitIfValid(
                 addAuditEntry(AccessControl.getIdentity(context).name(), action, target, details, command),
                 StaleCalls.createSequenceCheck(context));
@@ -154,7 +156,13 @@ public final class LocalReplicas {
         return new MetadataCommand.Audited(audited, MetadataCommand.CODEC.encode(command));
     }
 
-    private static String truncate(String text) {
+    /** Returns whether the call has submitted a command with an audit entry. */
+    public static boolean isAudited(Context context) {
+        return context.attribute(AUDITED_ATTRIBUTE) != null;
+    }
+
+    /** Cuts {@code text} to the length that an audit entry keeps. */
+    public static String truncate(String text) {
         return text.length() <= MAX_AUDIT_TEXT_LENGTH ? text : text.substring(0, MAX_AUDIT_TEXT_LENGTH) + "...";
     }
 

@@ -186,6 +186,12 @@ public final class Routing {
         return context.queryParam(GROUP_PARAMETER) != null;
     }
 
+    /** Returns whether a node makes this call on one group, as a part of a client's call on all of them. */
+    public static boolean isPartOfClusterCall(Context context) {
+        return context.header(LeaderClient.LAYOUT_VERSION_HEADER) != null
+                && AccessControl.getIdentity(context).name().equals(AccessControl.ROOT_NAME);
+    }
+
     /** Serves a call that needs the parameter {@code group}. */
     public Handler onGroup(Handler handler) {
         return byGroup(LeaderClient.LONG_TIMEOUT, handler, _ -> {

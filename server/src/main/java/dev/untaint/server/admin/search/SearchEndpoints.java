@@ -3,6 +3,7 @@ package dev.untaint.server.admin.search;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.selection.KeyHistorySearch;
@@ -61,7 +62,9 @@ public final class SearchEndpoints {
             "ops",
             "epoch",
             "changes",
-            RequestRows.UNDOING_REPAIR_COLUMN);
+            RequestRows.UNDOING_REPAIR_COLUMN,
+            "request_time",
+            "repair_id");
 
     /** In a cursor, which has one offset for each group: the group has no more matches. */
     private static final String END = "end";
@@ -139,6 +142,25 @@ public final class SearchEndpoints {
 
     private static ObjectNode addUndoingRepair(GroupHistory history, ObjectNode row) {
         return RequestRows.addUndoingRepair(row, history.findUndoingRepairId(Json.getRequestId(row, "request_id")));
+    }
+
+    /** Selectors and containments compare {@code request_time}, and not the later time of a step. */
+    private static void addKeyHistoryDetails(GroupHistory history, ObjectNode row) {
+        if (row.has("request_id")) {
+            long requestMillis = Ids.getTimeMillis(Json.getRequestId(row, "request_id"));
+            addUndoingRepair(history, row).put("request_time", Json.formatTime(requestMillis));
+            return;
+        }
+        Optional<Closure> closure = history.findClosure(row.path("epoch").asInt());
+        row.put(
+                        "repair_id",
+                        closure.map(found -> Long.toString(found.repairId())).orElse(null))
+                .put(
+                        "time",
+                        closure.map(Closure::cutoverMillis)
+                                .filter(millis -> millis != 0)
+                                .map(Json::formatTime)
+                                .orElse(null));
     }
 
     private void listRequests(Context context) throws Exception {
@@ -288,7 +310,7 @@ public final class SearchEndpoints {
         StepPage page = new StepPage(services.getTopology(), Lists.getLimit(context));
         long toOffset = cursor == null ? Long.MAX_VALUE : Parameters.parseCount("cursor", cursor);
         OptionalLong next = search.searchPage(history, toOffset, page::offer, Lists.startPageTimer());
-        page.getRows().stream().filter(row -> row.has("request_id")).forEach(row -> addUndoingRepair(history, row));
+        page.getRows().forEach(row -> addKeyHistoryDetails(history, row));
         Json.respond(
                 context,
                 new Lists.Page(page.getRows(), next.isPresent() ? Long.toString(next.getAsLong()) : null, null));
