@@ -51,6 +51,9 @@ final class EvaluatedValues {
         if (result.values().isEmpty()) {
             putEntry(request.target, new Entry(request.base, null));
         }
+        if (request.results.getFirst().count() < request.target.count()) {
+            return; // The next request continues from it.
+        }
         for (int index = 0; index < Math.min(result.values().size(), request.results.size()); index++) {
             putEntry(
                     request.results.get(index),
@@ -61,7 +64,7 @@ final class EvaluatedValues {
     /** Requests the value of {@code state}, or a prefix of it if it has too many writes for one request. */
     PendingEvaluation createRequest(Timeline timeline, FoldState state) {
         PendingWrites target = state.getPendingWrites();
-        Evaluated start = Objects.requireNonNullElse(takePartialResult(state), state.getEvaluatedPrefix());
+        Evaluated start = Objects.requireNonNullElse(findPartialResult(state), state.getEvaluatedPrefix());
         List<FeedItem.OperationCall> operations = new ArrayList<>();
         List<PendingWrites> results = new ArrayList<>();
         long[] operationBytes = {0};
@@ -84,16 +87,16 @@ final class EvaluatedValues {
     }
 
     /** Returns the prefix that the last request reached, if that was for the same value. */
-    private @Nullable Evaluated takePartialResult(FoldState state) {
+    private @Nullable Evaluated findPartialResult(FoldState state) {
         if (request == null
                 || !request.target.equals(state.getPendingWrites())
                 || !request.base.equals(state.getClean())) {
             return null;
         }
-        PendingWrites prefix = request.results.getFirst();
-        Entry entry = entries.remove(prefix);
-        byteCount -= getBytes(entry);
-        return entry == null || entry.value == null ? null : new Evaluated(prefix, entry.value);
+        Evaluation.Result result = request.pending.findResult();
+        return result == null || result.values().isEmpty()
+                ? null
+                : new Evaluated(request.results.getFirst(), result.values().getFirst());
     }
 
     private void putEntry(PendingWrites writes, Entry entry) {
