@@ -210,15 +210,32 @@ class TracerTest {
         RequestInfo third = runUser(step -> step.add("field", 0));
         runUser(step -> step.apply("field", 0));
         runUser(step -> step.add("field", 1));
-        for (RequestInfo request : List.of(first, second, third)) {
-            var selector = new Selector(null, 0, Long.MAX_VALUE, new long[] {request.id()}, null);
-            TestRun run =
-                    TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
-            assertThat(run.getMemberIds()).containsExactly(request.id());
-            cluster.commit(run);
-            cluster.compensateKeys(Integer.MAX_VALUE);
-        }
+        List.of(first, second, third).forEach(this::repairOnly);
         OracleCheck.assertVerified(cluster);
+    }
+
+    @Test
+    void addThatTwoRepairsKeptStaysBehindAnOperation() {
+        runUser(step -> step.set("field", 1));
+        RequestInfo first = runAttack(step -> step.add("field", 1));
+        RequestInfo second = runUser(step -> step.add("field", 0));
+        runUser(step -> step.apply("field", 0));
+        repairOnly(first);
+        runUser(step -> step.add("field", 1));
+        RequestInfo third = runUser(step -> step.add("field", 5));
+        repairOnly(second);
+        assertThat(repairOnly(third).findCleanValue(0, "key", "field")).isEqualTo(new Value.Int(4));
+        OracleCheck.assertVerified(cluster);
+    }
+
+    private TestRun repairOnly(RequestInfo request) {
+        var selector = new Selector(null, 0, Long.MAX_VALUE, new long[] {request.id()}, null);
+        TestRun run =
+                TestRun.create(cluster, selector, TestBackground.SEQUENTIAL).runRound();
+        assertThat(run.getMemberIds()).containsExactly(request.id());
+        cluster.commit(run);
+        cluster.compensateKeys(Integer.MAX_VALUE);
+        return run;
     }
 
     @Test
