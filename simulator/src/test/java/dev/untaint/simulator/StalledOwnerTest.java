@@ -6,12 +6,14 @@ import static dev.untaint.simulator.Scenario.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Program;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,7 +53,23 @@ class StalledOwnerTest {
         home.getProcess().resume();
 
         assertThat(List.of(running, waiting)).map(scenario::waitForOutcome).containsOnly(Outcome.OK);
-        assertThat(isServedByStandby()).isFalse();
+        for (int index = 0; index < 30; index++) {
+            assertThat(isServedByStandby()).isFalse();
+            scenario.runFor(REPORT_INTERVAL_MILLIS);
+        }
+    }
+
+    @Test
+    void callThatArrivesInTheStallWaitsForTheLeaseInsteadOfBeingRefused() {
+        var refusals = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Refused);
+        home.getProcess().pause();
+        sendReports(home.getNodeId(), 1_500);
+        ClientRequest caller = scenario.startCommand(USER, Scenario.A, Scenario.call(Program.createCommand(B, add(1))));
+        sendReports(home.getNodeId(), 500);
+        home.getProcess().resume();
+
+        assertThat(scenario.waitForOutcome(caller)).isEqualTo(Outcome.OK);
+        refusals.release();
     }
 
     @Test
@@ -83,6 +101,7 @@ class StalledOwnerTest {
                     .findLeader()
                     .getStateMachine()
                     .onProcessStalled(nodeId);
+            cluster.getMetadataLog().findLeader().getStateMachine().onProcessStalled(nodeId);
         }
     }
 

@@ -144,14 +144,17 @@ public final class Transport implements Network, AutoCloseable {
         rejectMessage(receiverNodeId, message);
     }
 
-    /** A reported loss fails all calls in flight to the peer, so a message of one call fails or delays only that one. */
+    /**
+     * A reported loss fails all calls in flight to the peer, so a message of one call fails or delays only that one.
+     */
     private void rejectMessage(int receiverNodeId, Message message) {
+        Message substitute = RejectedMessages.createSubstitute(message);
         if (message instanceof Routed routed && routed.body() instanceof CallMessage.Request) {
             loop.execute(() -> reportUndelivered(routed));
         } else if (message instanceof ContextMessage.Join join) {
             Message refusal = RejectedMessages.createRefusal(join);
             loop.execute(() -> deliver(receiverNodeId, refusal));
-        } else if (RejectedMessages.createSubstitute(message) instanceof Message substitute) {
+        } else if (substitute != null) {
             send(receiverNodeId, substitute);
         } else {
             loop.execute(() -> reportLoss(receiverNodeId));
@@ -308,7 +311,8 @@ public final class Transport implements Network, AutoCloseable {
     /** Passes the peer's addresses, which may be none, to {@code callback} on the loop. DNS must not block that. */
     void resolveAddresses(int peerNodeId, Consumer<List<SocketAddress>> callback) {
         CompletableFuture.supplyAsync(() -> selectAddresses(peerNodeId), RESOLVER_THREADS)
-                .whenCompleteAsync((addresses, failure) -> callback.accept(failure == null ? addresses : List.of()), loop);
+                .whenCompleteAsync(
+                        (addresses, failure) -> callback.accept(failure == null ? addresses : List.of()), loop);
     }
 
     void requestFlush(Peer peer) {

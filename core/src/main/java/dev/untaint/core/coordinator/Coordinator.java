@@ -150,6 +150,13 @@ public final class Coordinator implements ReplicatedStateMachine {
         }
     }
 
+    /** Reports that the process {@code nodeId} runs, although one long task occupies its event loop. */
+    public void onProcessStalled(int nodeId) {
+        if (leader != null) {
+            leader.getPlacementControl().onProcessStalled(nodeId);
+        }
+    }
+
     /** Followers answer too, so that nodes find each other while this group has no leader. */
     private void onHeartbeat(int senderNodeId, PlacementMessage.Heartbeat heartbeat) {
         CoordinatorLeader confirmedLeader = guard != null && guard.isConfirmed() ? leader : null;

@@ -59,6 +59,14 @@ final class MemberMonitor {
         entries.put(report.member().nodeId(), new Entry(report, now, liveSinceMillis));
     }
 
+    /** The member runs, but a long task delays its heartbeat. */
+    void addStallReport(int nodeId) {
+        MemberReport report = findReport(nodeId);
+        if (report != null) {
+            addReport(report);
+        }
+    }
+
     void detectMassFailure(List<Member> members) {
         long unresponsiveCount = members.stream()
                 .mapToLong(member -> getUnresponsiveMillis(member.nodeId()))

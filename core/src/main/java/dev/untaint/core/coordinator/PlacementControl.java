@@ -65,6 +65,10 @@ final class PlacementControl {
         sentVersion = table.getVersion();
     }
 
+    void onProcessStalled(int nodeId) {
+        monitor.addStallReport(nodeId);
+    }
+
     void onHeartbeat(int senderNodeId, PlacementMessage.Heartbeat heartbeat) {
         MemberReport report = heartbeat.report();
         tableLost |= heartbeat.tableVersion().isAfter(table.getVersion());

@@ -35,6 +35,7 @@ final class HostedShard {
 
     private final HostContext host;
     private final ShardInfo info;
+    private final StalledCalls stalledCalls;
     /** Those whose probes were refused. They get an answer as soon as the shard serves. */
     private final Set<Integer> proberIds = new TreeSet<>();
 
@@ -64,6 +65,7 @@ final class HostedShard {
         reachability = new ReachabilityMonitor(host, info, shard);
         neededMillis = host.getMonotonicMillis();
         rateMillis = neededMillis;
+        stalledCalls = new StalledCalls(neededMillis);
     }
 
     int getId() {
@@ -81,8 +83,27 @@ final class HostedShard {
     void onMessage(int senderId, ShardMessage message) {
         if (message instanceof StreamMessage.CallersCutOff report) {
             reachability.onCallersCutOff(report);
-            return;
+        } else if (!(message instanceof CallMessage call && awaitsLease() && stalledCalls.tryAdd(senderId, call))) {
+            deliverMessage(senderId, message);
+            releaseStalledCalls();
         }
+    }
+
+    private boolean awaitsLease() {
+        return stalledCalls.followsStall(host.getMonotonicMillis())
+                && shard.isOwner()
+                && !shard.isQuiescing()
+                && !shard.isServing();
+    }
+
+    private void releaseStalledCalls() {
+        while (!stalledCalls.isEmpty() && !awaitsLease()) {
+            StalledCalls.Entry entry = stalledCalls.removeFirst();
+            deliverMessage(entry.senderId(), entry.message());
+        }
+    }
+
+    private void deliverMessage(int senderId, ShardMessage message) {
         if (!(message instanceof CallMessage call) || acceptsMessage(call)) {
             shard.onMessage(senderId, message);
             answerProbes();
@@ -114,7 +135,9 @@ final class HostedShard {
     PlacementMessage.Readiness prepareTakeover() {
         takeoverRequestMillis = host.getMonotonicMillis();
         neededMillis = takeoverRequestMillis;
-        return shard.prepareTakeover(reachability.getCutOffCallerCount()) ? PlacementMessage.Readiness.READY : PlacementMessage.Readiness.CATCHING_UP;
+        return shard.prepareTakeover(reachability.getCutOffCallerCount())
+                ? PlacementMessage.Readiness.READY
+                : PlacementMessage.Readiness.CATCHING_UP;
     }
 
     void onTakeoverStatus(int senderNodeId, PlacementMessage.Readiness readiness) {
@@ -125,6 +148,8 @@ final class HostedShard {
 
     /** Two shards of a process never quiesce together, so {@code mayQuiesce} is false while another one does. */
     void onTick(long nowMillis, boolean mayQuiesce) {
+        stalledCalls.onTick(nowMillis);
+        releaseStalledCalls();
         if (stopping) {
             return;
         }
@@ -145,7 +170,10 @@ final class HostedShard {
         if (isNeeded(assignment)) {
             neededMillis = nowMillis;
         }
-        if (shard.isOwner() && (host.stopping || shard.isStoreFailing() || (assignment.ownerId() == nodeId && assignment.isMoving()))) {
+        if (shard.isOwner()
+                && (host.stopping
+                        || shard.isStoreFailing()
+                        || (assignment.ownerId() == nodeId && assignment.isMoving()))) {
             continueHandover(nowMillis, mayQuiesce);
         } else if (host.stopping || nowMillis - neededMillis > UNASSIGNED_TIMEOUT_MILLIS) {
             stopShard();
@@ -229,7 +257,12 @@ final class HostedShard {
         }
         long writerEpoch = shard.getWriterEpoch();
         return new ShardReport(
-                info.id(), getRole(), writerEpoch, writerEpoch == handedOverEpoch, Math.round(callsPerSecond), shard.isStoreFailing());
+                info.id(),
+                getRole(),
+                writerEpoch,
+                writerEpoch == handedOverEpoch,
+                Math.round(callsPerSecond),
+                shard.isStoreFailing());
     }
 
     private void send(int receiverId, Message message) {

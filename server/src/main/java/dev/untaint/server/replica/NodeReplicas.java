@@ -295,8 +295,13 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     @Override
     public void onPeerStalled(int nodeId) {
-        if (findGroup() instanceof LogGroup logGroup) {
+        LogGroup logGroup = findGroup();
+        if (logGroup != null) {
             logGroup.onProcessStalled(nodeId);
+        }
+        Coordinator coordinator = findCoordinator();
+        if (coordinator != null) {
+            coordinator.onProcessStalled(nodeId);
         }
     }
 

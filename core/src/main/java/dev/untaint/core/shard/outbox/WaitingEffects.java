@@ -43,7 +43,8 @@ final class WaitingEffects {
     @Nullable PendingEffect poll(long dueClockMillis) {
         for (Map.Entry<String, TypeState> type : statesByType.entrySet()) {
             TypeState state = type.getValue();
-            if (state.canStartAttempt() && state.queue.poll(dueClockMillis) instanceof PendingEffect entry) {
+            PendingEffect entry = state.canStartAttempt() ? state.queue.poll(dueClockMillis) : null;
+            if (entry != null) {
                 statesByType.putLast(type.getKey(), state);
                 return entry;
             }
