@@ -27,7 +27,7 @@ class ServiceClientTest {
 
     @Test
     void leavesAPausedHomeProcessAndAvoidsItInTheNextCall() throws Exception {
-        HttpServer standby = HttpServer.create(new InetSocketAddress(HOST, 0), 0);
+        HttpServer standby = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0);
         standby.createContext("/", exchange -> {
             exchange.sendResponseHeaders(200, 2);
             exchange.getResponseBody().write("{}".getBytes(UTF_8));

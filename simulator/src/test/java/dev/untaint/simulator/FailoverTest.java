@@ -152,7 +152,11 @@ class FailoverTest {
 
         assertThat(getOwnerId()).isNotIn(home.getNodeId(), Member.NONE);
         scenario.runCommand(USER, A, call(Program.createCommand(B, add(1))));
+        scenario.waitForOutcome(scenario.startQuery(B, GET));
+        assertThat(home.getNewestInstance().host().findReadinessError()).isPresent();
         heal.run();
+        scenario.runFor(1_000);
+        assertThat(home.getNewestInstance().host().findReadinessError()).isEmpty();
         scenario.assertPromisesHold();
     }
 

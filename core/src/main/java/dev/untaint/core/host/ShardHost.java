@@ -243,6 +243,9 @@ public final class ShardHost {
         if (shards.values().stream().anyMatch(hosted -> hosted.shard.isStoreFailing())) {
             return Optional.of("a store keeps failing, so the disk may be full or broken");
         }
+        if (countShards(ShardReport.Role.SERVING) == 0 && shards.keySet().intStream().anyMatch(host.router::isUnreachable)) {
+            return Optional.of("the process serves no shard, and cannot reach the owner of one");
+        }
         boolean ready = home == null
                 ? member != null && (shards.values().stream().anyMatch(HostedShard::isReady) || canForward())
                 : home.isReady()
@@ -339,6 +342,8 @@ public final class ShardHost {
         host.environment.clock().schedule(TICK_MILLIS, this::onTick);
         long now = host.getMonotonicMillis();
         host.router.onTick();
+        // A process that is not ready gets no requests, which would show that an owner is reachable again.
+        shards.keySet().intStream().filter(host.router::isUnreachable).forEach(host.router::probeOwner);
         forwarder.pendingReplies.onTick(now);
         advanceShards(now);
         if (!host.stopping) {

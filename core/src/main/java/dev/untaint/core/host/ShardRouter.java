@@ -133,9 +133,7 @@ final class ShardRouter {
             route.waitTickCount = 0;
             route.unresponsive = message.body() instanceof CallMessage.Refused;
             route.firstProbeTick = 0;
-        } else if (message.body() instanceof CallMessage.Refused
-                && route.firstProbeTick != 0
-                && route.lastProbeTick - route.firstProbeTick >= UNREACHABLE_TICKS) {
+        } else if (message.body() instanceof CallMessage.Refused && isUnreachable(route.shardId)) {
             // The refusal proves that messages reach this process, so the fault is not its own.
             network.send(senderNodeId, new PlacementMessage.OwnerUnreachable(route.shardId));
         }
@@ -145,6 +143,17 @@ final class ShardRouter {
         if ((ownerNodeId != shardId || routes.containsKey(shardId)) && writerEpoch > getRoute(shardId).writerEpoch) {
             changeRoute(getRoute(shardId), ownerNodeId, writerEpoch);
         }
+    }
+
+    /** Returns whether the owner of {@code shardId} has sent nothing during seconds of probes, nor since. */
+    boolean isUnreachable(int shardId) {
+        Route route = routes.get(shardId);
+        return route != null && route.firstProbeTick != 0 && route.lastProbeTick - route.firstProbeTick >= UNREACHABLE_TICKS;
+    }
+
+    /** Probes no other process, so this does not count as a caller that is cut off. */
+    void probeOwner(int shardId) {
+        network.send(getNodeId(shardId), new Routed(NodeIds.ofForwarder(nodeId), shardId, 0, new CallMessage.Probe()));
     }
 
     int getNodeId(int shardId) {
