@@ -63,6 +63,8 @@ declare namespace Api {
   interface Step extends Request {
     type: "step";
     call_path: string;
+    /** Only in a key's history. */
+    request_time?: string;
     service: string;
     key: string;
     position: number;
@@ -77,7 +79,8 @@ declare namespace Api {
   interface Compensation {
     type: "compensation";
     position: number;
-    epoch: number;
+    repair_id: string | null;
+    time: string | null;
     changes: FieldChange[];
     omitted_changes?: number;
   }
@@ -196,7 +199,7 @@ declare namespace Api {
     sign_off: SignOff | null;
     later_sign_offs?: SignOff[];
   }
-  interface WorklistSummary {
+  interface WorklistSummary extends Partial<Gaps> {
     total: number;
     open: number;
     categories: { service: string; type: string; status: string; total: number; open: number }[];
@@ -228,7 +231,8 @@ declare namespace Api {
   }
   interface Resubmission {
     state: "not_started" | "running" | "done";
-    requests_per_second: number;
+    revision: number;
+    requests_per_second: number | null;
     waiting_for: string[];
     undone_requests: number;
     running: number;
@@ -244,6 +248,7 @@ declare namespace Api {
     handler: string | null;
     status: string;
     reason: string | null;
+    undone_by_repair: string | null;
   }
   interface WithheldOperation {
     original_request_id: string;
@@ -293,7 +298,12 @@ declare namespace Api {
     to: string | null;
     cause: string;
   }
+  interface LogNode {
+    name: string;
+    ready: boolean;
+  }
   interface Placement {
+    awaits_heartbeats: boolean;
     failover_count: number;
     processes: ServiceProcess[];
     shards: PlacedShard[];

@@ -75,13 +75,25 @@ export class ConsoleTab {
   }
 
   /** @param {string} label @param {string} value */
-  fillField(label, value) {
-    return this.getField(label).fill(value);
+  async fillField(label, value) {
+    // Unlike a click, fill does not wait until a modal dialog has closed, and the inert field would lose the text.
+    await this.getField(label).click();
+    await this.getField(label).fill(value);
   }
 
   /** @param {string | RegExp} text */
   waitForText(text) {
     return this.page.getByText(text).first().waitFor();
+  }
+
+  /** A notice that disappears moves the elements below it, which could happen during a click. @param {string} text */
+  waitForRemoval(text) {
+    return this.page.getByText(text).waitFor({ state: "detached" });
+  }
+
+  /** @param {string} text */
+  waitForDialogText(text) {
+    return this.page.getByRole("dialog").getByText(text).first().waitFor();
   }
 
   /** @param {string} label @param {string} expected */

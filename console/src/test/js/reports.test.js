@@ -66,6 +66,7 @@ describe("the console's reports", () => {
     assert.equal(await operator.getField(BOUND_LABEL).inputValue(), "103");
     await operator.page.getByRole("button", { name: "Accept the new preview" }).click();
     await operator.waitForText("You reviewed 6 requests");
+    await operator.waitForRemoval("The plan has grown");
     assert.equal(await operator.getField(BOUND_LABEL).inputValue(), "106");
   });
 
@@ -108,6 +109,7 @@ describe("the console's reports", () => {
     await colleague.waitForText("4 of 5 effects open.");
     await operator.page.keyboard.press("Enter");
     await operator.waitForText("nothing is signed off");
+    await operator.waitForDialogText("Sign off 4 effects?");
     await operator.waitForText("4 of 5 effects open.");
     await operator.clickButton("Go back");
     await enterNote(operator, "Add note", "The seller agreed");

@@ -95,6 +95,7 @@ describe("a selection in the console", () => {
     await tab.clickButton("Search");
     await tab.clickButton("Select these requests");
     await countMatches(4);
+    await tab.waitForText("The selection also has 1 added id");
   });
 
   it("adds a request from its page, and keeps an exclusion across a reload", async () => {
@@ -109,6 +110,7 @@ describe("a selection in the console", () => {
     await tab.waitForMetric("Excluded", "1");
     await tab.clickButton("Plan the repair");
     await tab.waitForMetric("Requests to undo", "4");
+    await tab.waitForText("except 1 request ids (resolved to 2 request ids)");
     await tab.waitForText("and 2 added ids");
   });
 

@@ -242,9 +242,10 @@ describe("the console", () => {
   it("stops an apply whose closure outgrew the reviewed size", async () => {
     await operator.clickLink("Continue to apply");
     await operator.fillField("Maximum number of requests to undo", "64");
+    await operator.clickButton("Apply…");
+    await operator.waitForDialogText("1 key rule would be broken.");
     await buyListing("late-order");
     await operator.waitForText("4 marked, 65 tainted");
-    await operator.clickButton("Apply…");
     await operator.clickButton("Apply the repair");
     await operator.waitForText("The apply stopped, and no data changed");
   });
@@ -252,6 +253,7 @@ describe("the console", () => {
   it("applies the refreshed plan beside live throughput", async () => {
     await operator.clickButton("Refresh preview");
     await operator.waitForText("You reviewed 65 requests");
+    await operator.waitForRemoval("The plan has grown");
     await operator.clickButton("Apply…");
     await operator.clickButton("Apply the repair");
     await operator.waitForText("The repair is done.");
@@ -301,6 +303,10 @@ describe("the console", () => {
     await operator.waitForMetric("Completed", "61");
     const { body } = await cluster.callGateway("ada", "view_dashboard", { id: "ada" });
     assert.equal(JSON.parse(body).balanceCents, 61 * PRICE_CENTS * 0.8);
+    await operator.openPage("Worklist");
+    await operator.page
+      .getByRole("row", { name: /^changed effect Withheld, not executed.* notification email 60 60/ })
+      .waitFor();
   });
 
   it("exports reports as JSON and CSV", async () => {

@@ -71,23 +71,8 @@ export async function postJson(path, body = {}) {
   return parseJson(await (await sendRequest(path, { method: "POST", body })).text());
 }
 
-/**
- * Returns the rows of a JSON Lines stream from startIndex up to endIndex, and closes the stream there.
- * @param {string} path @param {Query} query @param {AbortSignal} signal
- */
-export async function getJsonLines(path, query, signal, startIndex = 0, endIndex = Infinity) {
+/** Returns the rows of a JSON Lines stream. @param {string} path @param {Query} query @param {AbortSignal} signal */
+export async function getJsonLines(path, query, signal) {
   const response = await sendRequest(appendQuery(path, query), { signal });
-  const reader = (response.body ?? new Blob().stream()).pipeThrough(new TextDecoderStream()).getReader();
-  const rows = [];
-  let partialLine = "";
-  for (let index = 0; index < endIndex;) {
-    const chunk = await reader.read();
-    if (chunk.done) break;
-    const lines = (partialLine + chunk.value).split("\n");
-    partialLine = lines.pop() ?? "";
-    rows.push(...lines.slice(Math.max(0, startIndex - index), endIndex - index).map(parseJson));
-    index += lines.length;
-  }
-  await reader.cancel();
-  return rows;
+  return (await response.text()).split("\n").filter(Boolean).map(parseJson);
 }

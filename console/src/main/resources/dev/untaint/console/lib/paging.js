@@ -1,6 +1,6 @@
 // Loads one page of a list.
 
-import { getJson, getJsonLines } from "./api.js";
+import { getJson } from "./api.js";
 
 const PAGE_ROW_COUNT = 50;
 
@@ -21,13 +21,4 @@ export async function loadPage(path, query, cursor, signal) {
     if (page.next_cursor === null) break;
   }
   return page;
-}
-
-/** The same for a list that the server only streams. The cursor is a row index. @type {typeof loadPage} */
-export async function loadStreamedPage(path, query, cursor, signal) {
-  const startIndex = Number(cursor);
-  const endIndex = startIndex + PAGE_ROW_COUNT;
-  const rows = await getJsonLines(path, query, signal, startIndex, endIndex + 1);
-  const nextCursor = rows.length > PAGE_ROW_COUNT ? String(endIndex) : null;
-  return { items: rows.slice(0, PAGE_ROW_COUNT), next_cursor: nextCursor, total: null };
 }

@@ -15,6 +15,11 @@ export function recordReview(repair, shown) {
   return JSON.parse(review);
 }
 
+/** @param {Api.Repair} repair @returns {Review | null} */
+export function findReview(repair) {
+  return JSON.parse(sessionStorage.getItem(getStorageKey(repair)) ?? "null");
+}
+
 /** Makes the next preview that the tab shows the reviewed one. @param {Api.Repair} repair */
 export function discardReview(repair) {
   sessionStorage.removeItem(getStorageKey(repair));

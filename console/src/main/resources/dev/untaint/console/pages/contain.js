@@ -1,7 +1,7 @@
 import { ApiError, getJson, postJson } from "../lib/api.js";
 import { parseTimeRange } from "../lib/input.js";
 import { createAsyncView, createSlot } from "../ui/async-view.js";
-import { openConfirmation } from "../ui/dialog.js";
+import { openConfirmation, openCurrentConfirmation } from "../ui/dialog.js";
 import { createButton, createFields, createForm } from "../ui/forms.js";
 import { createCard, createHeading, createNotice } from "../ui/layout.js";
 import { createTable, PRINCIPAL_COLUMN } from "../ui/table.js";
@@ -17,7 +17,7 @@ const FIELDS = [
 const COLUMNS = [
   PRINCIPAL_COLUMN,
   { title: "Compromised since", render: (row) => (row.from ? renderTime(row.from) : renderMuted("start of history")) },
-  { title: "Contained at", render: (row) => renderTime(row.created_at) },
+  { title: "Last changed", render: (row) => renderTime(row.created_at) },
   {
     title: "Tainted requests",
     render: (row) =>
@@ -34,63 +34,80 @@ export function describeHeld({ held_effects: effectCount, held_children: childCo
 }
 
 /**
- * Confirms a call that releases holds. The server refuses it if more is held by then than the dialog's bound.
- * @param {Api.Containments} status @param {string} path @param {object} body
- * @param {{title: string, description: Content, confirmLabel: string}} texts
+ * Confirms a call that releases holds of a principal. The server refuses it if more is held by then than the dialog's bound.
+ * @param {string} path @param {{principal: string, [member: string]: unknown}} body
+ * @param {{title: string, confirmLabel: string, describe: (status: Api.Containments) => Content}} texts
  */
-function confirmRelease(status, path, body, texts) {
-  const boundField = {
-    name: "maxHeld",
-    label: "Release at most",
-    type: "number",
-    value: String(status.held_effects + status.held_children),
-    hint: "Effects and child requests. Leave it empty to release any number.",
-  };
-  openConfirmation({
-    ...texts,
-    fields: [boundField],
-    onConfirm: ({ maxHeld }) => postJson(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }),
+function confirmRelease(path, body, { describe, ...texts }) {
+  openCurrentConfirmation(async (signal) => {
+    /** @type {Api.Containments} */
+    const status = await getJson("/containments", {}, signal);
+    if (!status.containments.some(({ principal }) => principal === body.principal))
+      throw new Error("This principal is no longer contained.");
+    const boundField = {
+      name: "maxHeld",
+      label: "Release at most",
+      type: "number",
+      value: String(status.held_effects + status.held_children),
+      hint: "Effects and child requests. Leave it empty to release any number.",
+    };
+    return {
+      ...texts,
+      description: [
+        describe(status),
+        status.uncounted.length > 0 &&
+          ` There is no count for ${status.uncounted.join(", ")}, so any maximum is refused. Wait until they respond, or leave it empty.`,
+      ],
+      fields: [boundField],
+      onConfirm: ({ maxHeld }) => postJson(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }),
+    };
   });
 }
 
-/** @param {string} principal @param {Api.Containments} status */
-function createLiftButton(principal, status) {
+/** @param {string} principal */
+function createLiftButton(principal) {
   const texts = {
     title: "Lift the containment?",
-    description: [
+    /** @param {Api.Containments} status */
+    describe: (status) => [
       "Commands of ",
       renderText(principal),
       ` will be accepted again. ${describeHeld(status)} They will be executed, as will those that are not due yet, unless another containment holds them.`,
     ],
     confirmLabel: "Lift and release effects",
   };
-  return createButton("Lift", () => confirmRelease(status, "/containments/lift", { principal }, texts), {
-    subject: principal,
-  });
+  return createButton("Lift", () => confirmRelease("/containments/lift", { principal }, texts), { subject: principal });
 }
 
 /**
  * Contains a principal, after a confirmation if the server asks for one.
- * @param {object} body @param {AbortSignal} signal
+ * @param {{principal: string, from: string | null}} body
  */
-async function containPrincipal(body, signal) {
+async function containPrincipal(body) {
   try {
     await postJson("/containments", body);
   } catch (error) {
     if (!(error instanceof ApiError && error.code?.startsWith("unconfirmed_"))) throw error;
-    const description = renderText(error.message);
     if (error.code === "unconfirmed_narrowing") {
-      const texts = { title: "Narrow the containment?", description, confirmLabel: "Narrow and release effects" };
       confirmRelease(
-        await getJson("/containments", {}, signal),
         "/containments",
         { ...body, allow_narrowing: true },
-        texts,
+        {
+          title: "Narrow the containment?",
+          describe: (status) => [
+            "The principal is already contained from an earlier time. ",
+            describeHeld(status),
+            " Those that only its requests before ",
+            renderTime(body.from),
+            " have tainted will be executed.",
+          ],
+          confirmLabel: "Narrow and release effects",
+        },
       );
     } else {
       openConfirmation({
         title: "Contain an unknown principal?",
-        description,
+        description: renderText(error.message),
         confirmLabel: "Contain it anyway",
         onConfirm: () => postJson("/containments", { ...body, allow_unknown: true }),
       });
@@ -101,9 +118,7 @@ async function containPrincipal(body, signal) {
 /** @param {Api.Containments} status @param {boolean} isOperator */
 function renderContainments(status, isOperator) {
   /** @type {typeof COLUMNS} */
-  const actionColumns = isOperator
-    ? [{ title: "Action", render: (row) => createLiftButton(row.principal, status) }]
-    : [];
+  const actionColumns = isOperator ? [{ title: "Action", render: (row) => createLiftButton(row.principal) }] : [];
   const waitingText = status.waiting_for.length === 0 ? "" : ` Waiting for ${status.waiting_for.join(", ")}.`;
   const notice = status.in_force
     ? createNotice("success", `In force. ${describeHeld(status)}${waitingText}`)
@@ -133,7 +148,7 @@ export function renderContainPage({ query, signal, isOperator }) {
     style: "destructive",
     async onSubmit(values) {
       const { from } = await parseTimeRange(values, signal);
-      await containPrincipal({ principal: values.principal, from }, signal);
+      await containPrincipal({ principal: values.principal, from });
       showList();
     },
   });

@@ -2,7 +2,8 @@ import { TIME_RANGE_FIELDS } from "../ui/forms.js";
 import { createCard, createEmptyState, createHeading } from "../ui/layout.js";
 import { createPagedList, createQueryView, createTimeRangeView } from "../ui/list.js";
 import { renderOmittedCount, renderOperation, renderRestoredField } from "../ui/operations.js";
-import { HANDLER_COLUMN, PRINCIPAL_COLUMN, REQUEST_COLUMN, TIME_COLUMN } from "../ui/table.js";
+import { HANDLER_COLUMN, PRINCIPAL_COLUMN, REQUEST_COLUMN } from "../ui/table.js";
+import { createLink, renderTime } from "../ui/text.js";
 
 /** @type {Field[]} */
 const FIELDS = [
@@ -13,14 +14,24 @@ const FIELDS = [
   ...TIME_RANGE_FIELDS,
 ];
 
+/** The time that selectors and containments compare. A nested or delayed step runs later. @type {Column<Api.Step>} */
+const REQUEST_TIME_COLUMN = { title: "Request time", render: (step) => renderTime(step.request_time) };
+
+/** @param {Api.Compensation} compensation */
+function renderRepair({ repair_id: repairId }) {
+  return repairId === null
+    ? "An expired repair"
+    : createLink(`Repair ${repairId}`, `/repairs/${repairId}`, {}, "label");
+}
+
 /** @type {Column<Api.Step | Api.Compensation>[]} */
 const COLUMNS = [
-  ...[REQUEST_COLUMN, TIME_COLUMN, PRINCIPAL_COLUMN, HANDLER_COLUMN].map((column) => ({
+  ...[REQUEST_COLUMN, REQUEST_TIME_COLUMN, PRINCIPAL_COLUMN, HANDLER_COLUMN].map((column) => ({
     title: column.title,
     /** @param {Api.Step | Api.Compensation} entry */
     render(entry) {
       if (entry.type === "step") return column.render(entry);
-      return column === REQUEST_COLUMN && `Repair, epoch ${entry.epoch}`;
+      return column === REQUEST_COLUMN && renderRepair(entry);
     },
   })),
   {
@@ -30,6 +41,7 @@ const COLUMNS = [
         ? [...entry.ops.map(renderOperation), ...renderOmittedCount(entry.omitted_ops)]
         : [...entry.changes.map(renderRestoredField), ...renderOmittedCount(entry.omitted_changes)],
   },
+  { title: "Ran at", render: (entry) => renderTime(entry.time) },
 ];
 
 /** @param {PageContext} context */
@@ -43,6 +55,10 @@ export function renderKeyHistoryPage(context) {
   );
   return [
     createHeading("Key history", "Start from a wrong value, and find the request that wrote it."),
-    createCard("Steps and repairs", "Newest first.", view),
+    createCard(
+      "Steps and repairs",
+      "Newest first. This page filters by the time at which a step ran. Find, Select and Contain take the request time.",
+      view,
+    ),
   ];
 }

@@ -12,6 +12,7 @@ import {
 import { createCountColumn, createTable } from "../ui/table.js";
 import { createLink, formatCount, formatQuantity, renderText, renderTime } from "../ui/text.js";
 import { describeHeld } from "./contain.js";
+import { createLogNodesView } from "./placement.js";
 import { describeSelector } from "./repair/header.js";
 
 /** @type {Column<Api.Repair>[]} */
@@ -80,6 +81,7 @@ export function renderOverviewPage({ signal, isOperator }) {
       createCard(
         "Cluster",
         null,
+        createLogNodesView(signal),
         createAsyncView(
           signal,
           () => getJson("/status", {}, signal),

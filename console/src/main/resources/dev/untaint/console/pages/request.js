@@ -79,6 +79,9 @@ function renderRequest(request) {
 
 /** @param {PageContext} context */
 export function renderRequestPage({ segments: [id = ""], signal }) {
+  // Without an id, the path is that of the export of all requests.
+  if (id === "")
+    return [createHeading("Request", "The request id is blank.", createLink("Find requests", "/find", {}, "button"))];
   const actions = [createDraftToggles(id), createLink("Review selection", "/select", {}, "button")];
   return [
     createHeading(["Request ", renderText(id)], null, actions),

@@ -84,6 +84,7 @@ function renderSelection(selector, selection, isOperator) {
   const unknownIds = [...selection.unknown_request_ids, ...selection.unknown_trace_ids];
   const listedIds =
     unknownIds.slice(0, MAX_LISTED_UNKNOWN_IDS).join(", ") + (unknownIds.length > MAX_LISTED_UNKNOWN_IDS ? ", …" : "");
+  const addedIdCount = Object.values(selector.include ?? {}).flat().length;
   return createCard(
     "Matches",
     "A plan traces everything that depended on these requests. It changes no data.",
@@ -92,6 +93,12 @@ function renderSelection(selector, selection, isOperator) {
       Excluded: formatCount(selection.excluded_requests),
       "Already undone": selection.undone_requests > 0 && formatCount(selection.undone_requests),
     }),
+    addedIdCount > 0 &&
+      Boolean(selector.principal || selector.trace_ids) &&
+      createNotice(
+        "warning",
+        `The selection also has ${formatQuantity(addedIdCount, "added id")}, whatever their principal. They are in Request ids and Trace ids above.`,
+      ),
     selection.warnings.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
     unknownIds.length > 0 &&
       createNotice("warning", `${formatQuantity(unknownIds.length, "unknown id")}: `, renderText(listedIds)),

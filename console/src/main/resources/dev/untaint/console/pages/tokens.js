@@ -45,6 +45,8 @@ export function renderTokensPage({ signal, isOperator }) {
   async function createToken(values) {
     replaceContent(result, null);
     const { name, role, token } = await postJson("/tokens", values);
+    // The second click of a double click then submits nothing, which would replace the secret with an error.
+    form.reset();
     replaceContent(
       result,
       createNotice(
@@ -54,20 +56,12 @@ export function renderTokensPage({ signal, isOperator }) {
       ),
     );
   }
+  const form = createForm({ content: createFields(FIELDS), submitLabel: "Create token", onSubmit: createToken });
   const list = createAsyncView(
     signal,
     () => getJsonLines("/tokens", {}, signal),
     (tokens) => createTable(COLUMNS, tokens, "No named token yet."),
     () => true,
   );
-  return [
-    heading,
-    createCard(
-      "New token",
-      null,
-      createForm({ content: createFields(FIELDS), submitLabel: "Create token", onSubmit: createToken }),
-      result,
-    ),
-    createCard("Named tokens", null, list),
-  ];
+  return [heading, createCard("New token", null, form, result), createCard("Named tokens", null, list)];
 }

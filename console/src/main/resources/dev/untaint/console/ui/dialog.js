@@ -1,25 +1,80 @@
 // The confirmation of an action that changes the cluster.
 
-import { createElement } from "./dom.js";
+import { ApiError } from "../lib/api.js";
+import { createElement, replaceContent } from "./dom.js";
 import { createButton, createFields, createForm } from "./forms.js";
+import { createLoadingState, createToolbar, renderError } from "./layout.js";
+
+const CONFLICT_STATUS = 409;
+const RETRY_MILLIS = 2000;
 
 /**
- * Opens a modal dialog, which stays open with the error if onConfirm fails. Unless a field is empty, the focus starts on
- * "Go back", so that a repeated Enter key confirms nothing.
- * @param {{title: string, description: Content, confirmLabel: string, fields?: Field[],
- *   style?: import("./forms.js").ButtonStyle, onConfirm: (values: Record<string, string>) => Promise<unknown>}} options
+ * @typedef {{title: string, description: Content, confirmLabel: string, fields?: Field[],
+ *   style?: import("./forms.js").ButtonStyle, onConfirm: (values: Record<string, string>) => Promise<unknown>}} Confirmation
  */
-export function openConfirmation({ title, description, confirmLabel, fields = [], style = "destructive", onConfirm }) {
-  const dialog = createElement("dialog", { "aria-label": title });
+
+/** Confirms an action whose description does not depend on the cluster's state. @param {Confirmation} confirmation */
+export function openConfirmation(confirmation) {
+  openCurrentConfirmation(async () => confirmation);
+}
+
+/**
+ * Opens a modal dialog with what load reads from the cluster. If onConfirm fails, it stays open with the error, and after
+ * a conflict it is loaded again. Unless a field is empty, the focus starts on "Go back", so that a repeated Enter key
+ * confirms nothing.
+ * @param {(signal: AbortSignal) => Promise<Confirmation>} load
+ */
+export function openCurrentConfirmation(load) {
+  const dialog = createElement("dialog", { "aria-label": "Confirmation" });
+  const controller = new AbortController();
   const backButton = createButton("Go back", () => dialog.close());
-  backButton.autofocus = fields.every((field) => field.value !== undefined);
-  const content = [createElement("h2", {}, title), createElement("p", {}, description), createFields(fields)];
-  /** @param {Record<string, string>} values */
-  const onSubmit = (values) => onConfirm(values).then(() => dialog.close());
-  dialog.append(
-    createForm({ content, submitLabel: confirmLabel, onSubmit, style, layout: "stack", actions: backButton }),
-  );
-  dialog.addEventListener("close", () => dialog.remove());
+
+  /** @param {...Content} content */
+  function showContent(...content) {
+    replaceContent(dialog, createElement("div", { class: "stack" }, content));
+    const emptyField = [...dialog.querySelectorAll("input")].find((input) => input.value === "");
+    (emptyField ?? backButton).focus();
+  }
+
+  /** @param {Confirmation} confirmation @param {Record<string, string>} enteredValues kept in fields without a default */
+  function createConfirmationForm(confirmation, enteredValues) {
+    const { title, description, confirmLabel, fields = [], style = "destructive", onConfirm } = confirmation;
+    dialog.ariaLabel = title;
+    const content = [
+      createElement("h2", {}, title),
+      createElement("p", {}, description),
+      createFields(fields.map((field) => ({ value: enteredValues[field.name], ...field }))),
+    ];
+    /** @param {Record<string, string>} values */
+    async function onSubmit(values) {
+      try {
+        await onConfirm(values);
+        dialog.close();
+      } catch (error) {
+        if (!(error instanceof ApiError && error.status === CONFLICT_STATUS)) throw error;
+        await showConfirmation(values, renderError(error));
+      }
+    }
+    return createForm({ content, submitLabel: confirmLabel, onSubmit, style, layout: "stack", actions: backButton });
+  }
+
+  /** @param {Record<string, string>} enteredValues @param {Content} refusal */
+  async function showConfirmation(enteredValues, refusal) {
+    showContent(createLoadingState("Reading the current state…"), createToolbar(backButton), refusal);
+    try {
+      showContent(createConfirmationForm(await load(controller.signal), enteredValues), refusal);
+    } catch (error) {
+      showContent(renderError(error), createToolbar(backButton), refusal);
+      if (!(error instanceof ApiError && error.isTransient)) return;
+      setTimeout(() => dialog.isConnected && showConfirmation(enteredValues, refusal), RETRY_MILLIS);
+    }
+  }
+
+  dialog.addEventListener("close", () => {
+    controller.abort();
+    dialog.remove();
+  });
   document.body.append(dialog);
   dialog.showModal();
+  void showConfirmation({}, null);
 }

@@ -2,8 +2,12 @@
 
 import { createElement, replaceContent } from "./dom.js";
 import { renderError } from "./layout.js";
+import { escapeCharacter } from "./text.js";
 
 /** @typedef {"primary" | "destructive" | "secondary"} ButtonStyle */
+
+/** An input element drops line breaks, so it shows them escaped. @type {WeakMap<object, {escaped: string, original: string}>} */
+const initialValuesByInput = new WeakMap();
 
 /** @type {Field[]} */
 export const TIME_RANGE_FIELDS = [
@@ -48,7 +52,10 @@ export function createField(
         ? createElement("textarea", { ...attributes, rows: 3 })
         : createElement("input", { ...attributes, type });
   }
-  control.value = values[name] ?? value ?? control.value;
+  const original = values[name] ?? value ?? control.value;
+  const escaped = type === "textarea" ? original : original.replace(/[\r\n]/g, escapeCharacter);
+  control.value = escaped;
+  initialValuesByInput.set(control, { escaped, original });
   return createElement(
     "label",
     { class: "field" },
@@ -65,7 +72,11 @@ export function createFields(fields, values) {
 
 /** @param {HTMLFormElement} form */
 export function getFormValues(form) {
-  return Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+  const entries = [...new FormData(form)].map(([name, value]) => {
+    const initial = initialValuesByInput.get(form.elements.namedItem(name) ?? form);
+    return [name, initial?.escaped === value ? initial.original : String(value)];
+  });
+  return /** @type {Record<string, string>} */ (Object.fromEntries(entries));
 }
 
 /**

@@ -14,12 +14,12 @@ import { formatCount, formatQuantity } from "./text.js";
 
 /**
  * @template Row
- * @typedef {{path: string, columns: Column<Row>[], emptyText: string, load?: typeof loadPage,
- *   onPage?: (page: Api.Page<Row>) => void}} ListOptions
+ * @typedef {{path: string, columns: Column<Row>[], emptyText: string,
+ *   renderPageHeader?: (page: Api.Page<Row>) => Content}} ListOptions
  */
 
 /** @template Row @param {AbortSignal} signal @param {ListOptions<Row>} options @param {Query} query */
-export function createPagedList(signal, { path, columns, emptyText, load = loadPage, onPage }, query) {
+export function createPagedList(signal, { path, columns, emptyText, renderPageHeader }, query) {
   const slot = createSlot(signal);
   const isFiltered = Object.values(query).some(Boolean);
   /** The start of each page up to the current one. @type {{cursor: string | null, rowIndex: number}[]} */
@@ -45,14 +45,11 @@ export function createPagedList(signal, { path, columns, emptyText, load = loadP
       createAsyncView(
         pageSignal,
         () =>
-          load(path, query, cursor, pageSignal).catch((error) => {
+          loadPage(path, query, cursor, pageSignal).catch((error) => {
             if (isRestored && error instanceof ApiError && error.code === "stale_cursor") showPage(1);
             throw error;
           }),
-        (page) => {
-          onPage?.(page);
-          return [renderGaps("This list is incomplete", page), renderPage(page, rowIndex)];
-        },
+        (page) => [renderPageHeader?.(page), renderGaps("This list is incomplete", page), renderPage(page, rowIndex)],
       ),
     );
   }
@@ -106,9 +103,19 @@ export function createQueryView({ query, signal }, fields, submitLabel, render) 
   return [createForm({ content: createFields(fields, query), submitLabel, onSubmit }), slot.element];
 }
 
-/** @template Row @param {PageContext} context @param {Field[]} filters @param {ListOptions<Row>} options */
-export function createFilteredList(context, filters, options) {
-  return createQueryView(context, filters, "Filter", (values, signal) => createPagedList(signal, options, values));
+/**
+ * A list below its filters. Each event "change" of changes loads it again, and leaves the filters as they are.
+ * @template Row @param {PageContext} context @param {Field[]} filters @param {ListOptions<Row>} options
+ * @param {EventTarget} [changes]
+ */
+export function createFilteredList(context, filters, options, changes) {
+  return createQueryView(context, filters, "Filter", (values, signal) => {
+    const slot = createSlot(signal);
+    const showList = () => slot.show((listSignal) => createPagedList(listSignal, options, values));
+    changes?.addEventListener("change", showList, { signal });
+    showList();
+    return slot.element;
+  });
 }
 
 /** @param {string} name @param {string} label @param {string[]} values @returns {Field} */

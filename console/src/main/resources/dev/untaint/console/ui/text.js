@@ -10,6 +10,11 @@ const INVISIBLE_CHARACTER = /([\p{Cc}\p{Cf}\p{Cs}\p{Zl}\p{Zp}\p{Default_Ignorabl
 const PREVIEW_LENGTH = 160;
 const MAX_TEXT_LENGTH = 4096;
 
+/** @param {string} character */
+export function escapeCharacter(character) {
+  return `\\u${character.codePointAt(0)?.toString(16).padStart(4, "0")}`;
+}
+
 /** @param {string | null | undefined} text */
 export function renderText(text) {
   if (text == null) return renderMuted("–");
@@ -18,7 +23,7 @@ export function renderText(text) {
     .split(INVISIBLE_CHARACTER)
     .map((part, index) => {
       if (index % 2 === 0) return part;
-      return createElement("span", { class: "escape" }, `\\u${part.codePointAt(0)?.toString(16).padStart(4, "0")}`);
+      return createElement("span", { class: "escape" }, escapeCharacter(part));
     });
   const omittedLength = text.length - MAX_TEXT_LENGTH;
   return createElement(

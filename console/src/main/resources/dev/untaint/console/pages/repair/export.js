@@ -1,11 +1,8 @@
-import { getJson } from "../../lib/api.js";
-import { waitMillis } from "../../lib/delay.js";
 import { formatJson } from "../../lib/json.js";
 import { createExportButton, createExportButtons } from "../../ui/export.js";
 import { createCard, createToolbar } from "../../ui/layout.js";
 import { createTable, createTextColumn } from "../../ui/table.js";
-
-const SUMMARY_POLL_MILLIS = 500;
+import { waitForSummary } from "./report.js";
 
 const REPORTS = [
   { name: "summary", title: "Summary", content: "Counts per service, handler and effect type, and the timeline." },
@@ -33,23 +30,16 @@ const REPORTS = [
   },
 ];
 
-/** The summary answers at once, with null for the sections that are being computed. @param {string} path @param {AbortSignal} signal */
+/** @param {string} path @param {AbortSignal} signal */
 async function loadCompleteSummary(path, signal) {
-  for (;;) {
-    /** @type {Api.Summary} */
-    const summary = await getJson(`${path}/summary`, {}, signal);
-    if (summary.ready) {
-      const reasons = [summary.requests, summary.changes, summary.exposed].flatMap(
-        (section) => section?.incomplete_reasons ?? [],
-      );
-      return {
-        blob: new Blob([formatJson(summary)]),
-        gaps: { incomplete: reasons.length > 0, incomplete_reasons: [...new Set(reasons)] },
-      };
-    }
-    if (summary.error !== null) throw new Error(summary.error);
-    await waitMillis(SUMMARY_POLL_MILLIS, signal);
-  }
+  const summary = await waitForSummary(path, {}, signal, ({ ready }) => ready);
+  const reasons = [summary.requests, summary.changes, summary.exposed].flatMap(
+    (section) => section?.incomplete_reasons ?? [],
+  );
+  return {
+    blob: new Blob([formatJson(summary)]),
+    gaps: { incomplete: reasons.length > 0, incomplete_reasons: [...new Set(reasons)] },
+  };
 }
 
 /** @param {RepairContext} context */

@@ -1,6 +1,7 @@
 // The status line of a repair, with its warnings and its next action.
 
 import { postJson } from "../../lib/api.js";
+import { findReview } from "../../lib/review.js";
 import { openConfirmation } from "../../ui/dialog.js";
 import { createElement } from "../../ui/dom.js";
 import { createButton } from "../../ui/forms.js";
@@ -10,14 +11,19 @@ import { createLink, formatCount, formatQuantity, renderPrincipalLink, renderTex
 /** @param {Api.Repair} repair @returns {Content} */
 export function describeSelector({ selector }) {
   if (!selector) return null;
+  const idCounts = [
+    selector.request_id_count !== null && formatQuantity(selector.request_id_count, "request id"),
+    selector.trace_id_count !== null && formatQuantity(selector.trace_id_count, "trace id"),
+  ].filter(Boolean);
   return [
     selector.principal !== null && ["Principal ", renderPrincipalLink(selector.principal), ", "],
-    selector.request_id_count !== null && `${formatQuantity(selector.request_id_count, "request id")}, `,
-    selector.trace_id_count !== null && `${formatQuantity(selector.trace_id_count, "trace id")}, `,
-    selector.criteria !== null && [renderText(selector.criteria), ", "],
+    selector.criteria === null && idCounts.map((count) => `${count}, `),
+    // The ids are the result of the criteria, which therefore do not reduce their number.
+    selector.criteria !== null && [renderText(selector.criteria), ` (resolved to ${idCounts.join(" and ")}), `],
     selector.from !== null && ["from ", renderTime(selector.from), " "],
     ["until ", renderTime(selector.to)],
-    selector.included_id_count !== null && `, and ${formatQuantity(selector.included_id_count, "added id")}`,
+    selector.included_id_count !== null &&
+      `, and ${formatQuantity(selector.included_id_count, "added id")}, which may overlap with those`,
   ];
 }
 
@@ -51,6 +57,7 @@ export function renderHeader(repair, isOperator, tabName) {
       {},
       `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} tainted${isCancellable ? " so far" : ""}`,
     );
+  const reviewedCount = findReview(repair)?.requestCount ?? Infinity;
   return [
     createElement("div", { class: "status-line" }, createBadge(state), size, createToolbar(actions)),
     createElement("p", { class: "muted" }, describeSelector(repair)),
@@ -60,8 +67,21 @@ export function renderHeader(repair, isOperator, tabName) {
         state === "planned" ? "The apply stopped, and no data changed: " : "Cancelled: ",
         renderText(reason),
       ),
+    state === "planned" &&
+      Number(repair.tainted_requests) > reviewedCount &&
+      createNotice(
+        "warning",
+        `The plan has grown by ${formatQuantity(Number(repair.tainted_requests) - reviewedCount, "request")} since the preview that you reviewed. Refresh the preview to see their changes and effects.`,
+      ),
     repair.blocked_on.length > 0 &&
-      createNotice("danger", `Waiting for ${repair.blocked_on.join(", ")}. The repair continues when they are back.`),
+      createNotice(
+        "danger",
+        repair.epoch !== null && "The repair is committed, and every new request sees it. ",
+        `Waiting for ${repair.blocked_on.join(", ")}. `,
+        repair.epoch === null
+          ? "The repair continues when they respond and finish their part."
+          : "A shard that is up may be waiting for an effect or a compensator, or lack an operation: see its log.",
+      ),
     repair.warnings?.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
   ];
 }

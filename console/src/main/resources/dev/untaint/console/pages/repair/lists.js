@@ -1,6 +1,8 @@
 // The tabs that each show one list of a repair's report.
 
-import { recordReview } from "../../lib/review.js";
+import { getJson } from "../../lib/api.js";
+import { discardReview, recordReview } from "../../lib/review.js";
+import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createBadge, createCard } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
 import {
@@ -13,6 +15,7 @@ import {
   TIME_COLUMN,
 } from "../../ui/table.js";
 import { createLink, renderValue } from "../../ui/text.js";
+import { createPreviewToolbar } from "./report.js";
 
 const SERVICE_FILTER = { name: "service", label: "Service" };
 const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible", "unknown", "not_evaluated"];
@@ -21,6 +24,39 @@ const FINAL_EFFECT_STATUSES = ["cancelled", "compensated", "irreversible", "unkn
 /** @template Row @param {string} path @param {(row: Row) => Query} getQuery @returns {Column<Row>} */
 function createExplainColumn(path, getQuery) {
   return { title: "Cause", render: (row) => createLink("Explain", `${path}/explain`, getQuery(row), "label") };
+}
+
+/**
+ * The pages of a plan's list are as old as its preview, so they show that time and offer a refresh.
+ * @template Row @param {RepairContext} context @param {Field[]} filters
+ * @param {import("../../ui/list.js").ListOptions<Row>} options
+ */
+function createReportList(context, filters, options) {
+  const { repair, path } = context;
+  if (repair.epoch !== null) return createFilteredList(context, filters, options);
+  const changes = new EventTarget();
+  const refreshStatus = createSlot(context.signal);
+  function showNewPreview() {
+    discardReview(repair);
+    changes.dispatchEvent(new Event("change"));
+    return null;
+  }
+  const refreshPreview = () =>
+    refreshStatus.show((signal) =>
+      createAsyncView(signal, () => getJson(`${path}/summary`, { refresh: "true" }, signal), showNewPreview),
+    );
+  /** @param {Api.Page<Row>} page */
+  function renderPageHeader({ as_of: asOf, total, default_max_tainted_requests: defaultBound }) {
+    // Only the list of requests has a default bound.
+    if (defaultBound !== undefined)
+      recordReview(repair, { asOf: String(asOf), requestCount: Number(total), defaultBound });
+    return createPreviewToolbar(asOf, refreshPreview);
+  }
+  const emptyText = `${options.emptyText.slice(0, -1)} as of this preview.`;
+  return [
+    createFilteredList(context, filters, { ...options, emptyText, renderPageHeader }, changes),
+    refreshStatus.element,
+  ];
 }
 
 /** @param {RepairContext} context */
@@ -36,16 +72,10 @@ export function renderRequestsTab(context) {
     { name: "handler", label: "Handler" },
     { name: "marked", label: "Kind", options: { "": "any", true: "marked", false: "tainted" } },
   ];
-  const list = createFilteredList(context, filters, {
+  const list = createReportList(context, filters, {
     path: `${context.path}/requests`,
     columns,
     emptyText: "No request.",
-    onPage: (page) =>
-      recordReview(context.repair, {
-        asOf: String(page.as_of),
-        requestCount: Number(page.total),
-        defaultBound: Number(page.default_max_tainted_requests),
-      }),
   });
   return createCard("Requests", "Marked requests were selected. Tainted ones depended on them. Both are undone.", list);
 }
@@ -61,7 +91,7 @@ export function renderChangesTab(context) {
     { title: "After the repair", render: (row) => renderValue(row.after) },
     createExplainColumn(context.path, ({ service, key, field }) => ({ service, key, field })),
   ];
-  const list = createFilteredList(context, [SERVICE_FILTER, { name: "key", label: "Key" }], {
+  const list = createReportList(context, [SERVICE_FILTER, { name: "key", label: "Key" }], {
     path: `${context.path}/changes`,
     columns,
     emptyText: "No field changes.",
@@ -77,7 +107,7 @@ export function renderEffectsTab(context) {
     "Status",
     isCommitted ? FINAL_EFFECT_STATUSES : PLANNED_EFFECT_STATUSES,
   );
-  const list = createFilteredList(context, [SERVICE_FILTER, { name: "type", label: "Type" }, statusFilter], {
+  const list = createReportList(context, [SERVICE_FILTER, { name: "type", label: "Type" }, statusFilter], {
     path: `${context.path}/effects`,
     columns: EFFECT_COLUMNS,
     emptyText: "The requests emitted no effect.",
@@ -101,7 +131,7 @@ export function renderViolationsTab(context) {
         key !== null && createLink("Show changes", `${context.path}/changes`, { service, key }, "label"),
     },
   ];
-  const list = createFilteredList(context, [SERVICE_FILTER], {
+  const list = createReportList(context, [SERVICE_FILTER], {
     path: `${context.path}/violations`,
     columns,
     emptyText: "No key breaks a rule.",
@@ -117,7 +147,7 @@ export function renderViolationsTab(context) {
 export function renderExposedTab(context) {
   /** @type {Column<Api.Request>[]} */
   const columns = [createTextColumn("Query", "request_id"), TIME_COLUMN, PRINCIPAL_COLUMN];
-  const list = createFilteredList(context, [{ name: "principal", label: "Principal" }], {
+  const list = createReportList(context, [{ name: "principal", label: "Principal" }], {
     path: `${context.path}/exposed`,
     columns,
     emptyText: "No query was served a corrupted value.",

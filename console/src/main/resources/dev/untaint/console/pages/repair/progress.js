@@ -20,14 +20,19 @@ const STEPS = [
 ];
 
 /** @param {Api.Repair} repair */
-function renderSteps({ state, epoch }) {
+function findStepIndex({ state, epoch }) {
   const stepState = state === "blocked" && epoch !== null ? "applying" : state;
-  const currentIndex = STEPS.findIndex((step) => step.state === stepState);
+  return STEPS.findIndex((step) => step.state === stepState);
+}
+
+/** @param {Api.Repair} repair */
+function renderSteps(repair) {
+  const currentIndex = findStepIndex(repair);
   const items = STEPS.map(({ label }, index) =>
     createElement(
       "li",
       {
-        class: (index < currentIndex || state === "done") && "complete",
+        class: (index < currentIndex || repair.state === "done") && "complete",
         "aria-current": index === currentIndex && "step",
       },
       label,
@@ -37,11 +42,12 @@ function renderSteps({ state, epoch }) {
 }
 
 /** @param {Api.Repair} repair */
-function renderEstimate({ state, progress }) {
+function renderEstimate(repair) {
+  const { progress } = repair;
   const fraction = progress?.fraction;
   const remainingSeconds = progress?.remaining_seconds;
   return [
-    createElement("p", {}, STEPS.find((step) => step.state === state)?.description),
+    createElement("p", {}, STEPS[findStepIndex(repair)]?.description),
     createElement("progress", { value: fraction, "aria-label": "Progress of this step" }),
     createElement(
       "p",

@@ -1,20 +1,46 @@
 // The summary of a repair's report, which the Summary and Apply tabs share.
 
 import { getJson } from "../../lib/api.js";
-import { discardReview, recordReview } from "../../lib/review.js";
+import { waitMillis } from "../../lib/delay.js";
+import { discardReview, findReview, recordReview } from "../../lib/review.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createButton } from "../../ui/forms.js";
 import { createDescriptionList, createNotice, createToolbar, renderGaps } from "../../ui/layout.js";
 import { createLink, formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
+
+const SUMMARY_POLL_MILLIS = 500;
 
 /** @param {Api.ChangeSummary} changes @param {string[]} statuses */
 export function countEffects({ effects }, ...statuses) {
   return effects.filter(({ status }) => statuses.includes(status)).reduce((sum, { count }) => sum + count, 0);
 }
 
-/** @param {Api.ChangeSummary} changes */
-export function countIrreversibleEffects(changes) {
-  return countEffects(changes, "irreversible", "unknown", "compensation_failed");
+/**
+ * Polls the summary, whose sections are null while they are being computed, until isSufficient holds.
+ * @param {string} path @param {Query} query of the first call @param {AbortSignal} signal
+ * @param {(summary: Api.Summary) => boolean} isSufficient
+ */
+export async function waitForSummary(path, query, signal, isSufficient) {
+  /** @type {Api.Summary} */
+  let summary = await getJson(`${path}/summary`, query, signal);
+  while (!isSufficient(summary)) {
+    if (summary.error !== null) throw new Error(summary.error);
+    await waitMillis(SUMMARY_POLL_MILLIS, signal);
+    summary = await getJson(`${path}/summary`, {}, signal);
+  }
+  return summary;
+}
+
+/** @param {string | undefined} asOf @param {() => void} onRefresh */
+export function createPreviewToolbar(asOf, onRefresh) {
+  return createToolbar(
+    createButton("Refresh preview", onRefresh),
+    renderMuted([
+      "Preview as of ",
+      renderTime(asOf),
+      ". Live traffic can taint more requests until the repair commits.",
+    ]),
+  );
 }
 
 /** @param {Api.Summary} summary @param {string} path */
@@ -24,21 +50,32 @@ function renderMetrics({ requests, changes, exposed, committed }, path) {
     count == null
       ? renderMuted("…")
       : createLink(`${isMinimum ? "at least " : ""}${formatCount(count)}`, `${path}/${tabName}`, query);
+  /** @param {string} status */
+  const renderEffectCount = (status) =>
+    renderCount(changes && countEffects(changes, status), committed ? "worklist" : "effects", {
+      query: { status },
+      isMinimum: changes !== null && countEffects(changes, "not_evaluated") > 0,
+    });
+  /** @param {string} status */
+  const hasEffects = (status) => changes !== null && countEffects(changes, status) > 0;
   return createDescriptionList("metrics", {
     "Marked requests": renderCount(requests?.marked, "requests", { query: { marked: "true" } }),
     [committed ? "Requests undone" : "Requests to undo"]: renderCount(requests?.total, "requests"),
     [committed ? "Fields changed" : "Fields to change"]: renderCount(changes?.total, "changes"),
-    "Irreversible effects": renderCount(
-      changes && countIrreversibleEffects(changes),
-      committed ? "worklist" : "effects",
-      { isMinimum: changes !== null && countEffects(changes, "not_evaluated") > 0 },
-    ),
+    "Irreversible effects": renderEffectCount("irreversible"),
+    "Effects with unknown outcome": hasEffects("unknown") && renderEffectCount("unknown"),
+    "Failed compensations": hasEffects("compensation_failed") && renderEffectCount("compensation_failed"),
     "Broken rules": renderCount(changes?.violations, "violations", { isMinimum: changes?.incomplete }),
     "Exposed queries": renderCount(exposed?.total, "exposed", { isMinimum: exposed?.incomplete }),
   });
 }
 
-/** Shows the summary's totals above what render makes of it, and polls until it is complete. @param {RepairContext} context @param {(summary: Api.Summary, review: import("../../lib/review.js").Review | null) => Content} render */
+/**
+ * Shows the summary's totals above what render makes of it, and polls until it is complete.
+ * @param {RepairContext} context
+ * @param {(summary: Api.Summary, review: import("../../lib/review.js").Review | null,
+ *   computePreview: (signal: AbortSignal) => Promise<Api.Summary>) => Content} render
+ */
 export function createReportView({ signal, path, repair }, render) {
   const slot = createSlot(signal);
   /** @param {Api.Summary} summary */
@@ -59,6 +96,18 @@ export function createReportView({ signal, path, repair }, render) {
     discardReview(repair);
     recordPreview(summary);
     showReport(false);
+  }
+  /** Computes and shows the plan's current preview. One of another size still needs a review. @param {AbortSignal} previewSignal */
+  async function computePreview(previewSignal) {
+    const summary = await waitForSummary(
+      path,
+      { refresh: "true" },
+      previewSignal,
+      ({ requests, changes, committed }) => committed || (requests !== null && changes !== null),
+    );
+    if (summary.requests?.total === findReview(repair)?.requestCount) acceptPreview(summary);
+    else showReport(false);
+    return summary;
   }
   /** @param {Api.Summary} summary */
   const renderReport = (summary, review = recordPreview(summary)) => [
@@ -84,17 +133,8 @@ export function createReportView({ signal, path, repair }, render) {
         `The preview was computed again since you reviewed it, and now has ${formatQuantity(summary.requests?.total ?? 0, "request")} where it had ${formatCount(review.requestCount)}. `,
         createButton("Accept the new preview", () => acceptPreview(summary), { subject: `of ${summary.as_of}` }),
       ),
-    summary.requests !== null &&
-      !summary.committed &&
-      createToolbar(
-        createButton("Refresh preview", refreshPreview),
-        renderMuted([
-          "Preview as of ",
-          renderTime(summary.as_of),
-          ". Live traffic can taint more requests until the repair commits.",
-        ]),
-      ),
-    render(summary, review),
+    summary.requests !== null && !summary.committed && createPreviewToolbar(summary.as_of, refreshPreview),
+    render(summary, review, computePreview),
   ];
   /** @param {boolean} needsRefresh */
   function showReport(needsRefresh) {

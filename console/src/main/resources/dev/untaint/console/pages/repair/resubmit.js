@@ -1,11 +1,11 @@
 import { getJson, postJson } from "../../lib/api.js";
-import { loadStreamedPage } from "../../lib/paging.js";
+import { parseLocation } from "../../lib/location.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
-import { openConfirmation } from "../../ui/dialog.js";
+import { openCurrentConfirmation } from "../../ui/dialog.js";
 import { createButton } from "../../ui/forms.js";
 import { createBadge, createCard, createDescriptionList, createNotice, createToolbar } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList, createPagedList } from "../../ui/list.js";
-import { HANDLER_COLUMN, KEY_COLUMN, SERVICE_COLUMN, STATUS_COLUMN } from "../../ui/table.js";
+import { HANDLER_COLUMN, KEY_COLUMN, REQUEST_COLUMN, SERVICE_COLUMN, STATUS_COLUMN } from "../../ui/table.js";
 import { formatCount, renderMuted, renderRequestLink, renderText, renderValue, renderId } from "../../ui/text.js";
 
 const DEFAULT_REQUESTS_PER_SECOND = 500;
@@ -17,6 +17,7 @@ const BUTTON_LABELS = {
 };
 
 const REASONS = new Map([
+  ["descendant_failed", "It ran, and a child request below it failed"],
   ["marked", "Marked as malicious"],
   ["parent_undone", "Its sender was undone"],
   ["not_resubmittable", "The handler is not declared safe to run again"],
@@ -25,11 +26,11 @@ const REASONS = new Map([
   ["descendant_marked", "It would send a marked request again"],
   ["write_conflict", "One of its writes would land after a later write"],
   ["order_conflict", "Its steps were interleaved with those of another undone request"],
-  ["dependency_skipped", "It read a write of a request that was skipped or failed"],
+  ["dependency_skipped", "It read a write of a request that was skipped or failed, or that another repair undid"],
   ["dependency_pending", "It must follow a request that is contained or still pending"],
   ["principal_contained", "Its principal is contained"],
   ["history_expired", "Its records have expired"],
-  ["too_large", "It has too many writes, effects and descendants"],
+  ["too_large", "It has too many writes, effects and descendants, or the log nodes need more heap"],
 ]);
 
 /** @type {Column<{original_request_id: string}>} */
@@ -41,7 +42,7 @@ const REQUEST_COLUMNS = [
   ORIGINAL_COLUMN,
   HANDLER_COLUMN,
   KEY_COLUMN,
-  { title: "New request", render: (row) => renderRequestLink(row.request_id) },
+  { title: "New request", render: REQUEST_COLUMN.render },
   { title: "Reason", render: ({ reason }) => renderText(REASONS.get(reason ?? "") ?? reason) },
 ];
 
@@ -64,22 +65,28 @@ const WITHHELD_COLUMNS = [
 function createRateButton(path, state) {
   const label = BUTTON_LABELS[state];
   const confirmRate = () =>
-    openConfirmation({
-      title: `${label}?`,
-      description: "Marked requests are never run, and no effect is executed twice.",
-      fields: [
-        {
-          name: "rate",
-          label: "Requests per second and shard",
-          type: "number",
-          value: String(DEFAULT_REQUESTS_PER_SECOND),
-          hint: "0 pauses.",
-          isRequired: true,
-        },
-      ],
-      confirmLabel: "Confirm",
-      style: "primary",
-      onConfirm: ({ rate }) => postJson(path, { requests_per_second: Number(rate) }),
+    openCurrentConfirmation(async (signal) => {
+      /** @type {Api.Resubmission} */
+      const status = await getJson(path, {}, signal);
+      if (status.state !== state)
+        throw new Error(`The resubmission is ${status.state} now. Go back to see what can be done with it.`);
+      return {
+        title: `${label}?`,
+        description: `${isPaused(status) ? "It is paused. " : ""}Marked requests are never run, and no effect is executed twice.`,
+        fields: [
+          {
+            name: "rate",
+            label: "Requests per second and shard",
+            type: "number",
+            value: String(status.requests_per_second || DEFAULT_REQUESTS_PER_SECOND),
+            hint: "0 pauses.",
+            isRequired: true,
+          },
+        ],
+        confirmLabel: "Confirm",
+        style: "primary",
+        onConfirm: ({ rate }) => postJson(path, { requests_per_second: Number(rate), reviewed_state: state }),
+      };
     });
   return createButton(label, confirmRate, {
     style: "primary",
@@ -116,7 +123,6 @@ function renderStatus(status, path, isOperator) {
 
 /** @param {RepairContext} context @param {string} path */
 function renderLists(context, path) {
-  const load = loadStreamedPage;
   const filters = [createChoiceFilter("status", "Status", ["completed", "failed", "skipped"])];
   return [
     createCard(
@@ -126,15 +132,14 @@ function renderLists(context, path) {
         path: `${path}/requests`,
         columns: REQUEST_COLUMNS,
         emptyText: "No outcome yet.",
-        load,
       }),
     ),
     createCard(
       "Withheld writes and effects",
-      "What a resubmitted request did not do again. Changed and new effects are on the worklist.",
+      "What a resubmitted request did not do again. Changed, compensated and new effects are on the worklist.",
       createPagedList(
         context.signal,
-        { path: `${path}/withheld`, columns: WITHHELD_COLUMNS, emptyText: "Nothing was withheld.", load },
+        { path: `${path}/withheld`, columns: WITHHELD_COLUMNS, emptyText: "Nothing was withheld." },
         {},
       ),
     ),
@@ -145,14 +150,16 @@ function renderLists(context, path) {
 export function renderResubmitTab(context) {
   const path = `${context.path}/resubmission`;
   const lists = createSlot(context.signal);
-  let listedCounts = "";
+  let listedVersion = "";
   /** @param {Api.Resubmission} status */
   function renderResubmission(status) {
     // While requests run, a page would be stale at once.
     const isSettled = status.state === "done" || (isPaused(status) && status.running === 0);
-    const counts = isSettled ? [status.completed, status.failed, status.skipped].join() : "";
-    if (counts !== listedCounts) lists.show((signal) => isSettled && renderLists({ ...context, signal }, path));
-    listedCounts = counts;
+    // A retry can start and end between two polls, and change only the reasons.
+    const version = isSettled ? [status.revision, status.completed, status.failed, status.skipped].join() : "";
+    if (version !== listedVersion)
+      lists.show((signal) => isSettled && renderLists({ ...context, signal, query: parseLocation().query }, path));
+    listedVersion = version;
     return renderStatus(status, path, context.isOperator);
   }
   const view = createAsyncView(

@@ -1,10 +1,9 @@
 import { getJson, postJson } from "../../lib/api.js";
-import { parseLocation } from "../../lib/location.js";
-import { createAsyncView, createSlot } from "../../ui/async-view.js";
-import { openConfirmation } from "../../ui/dialog.js";
+import { createAsyncView } from "../../ui/async-view.js";
+import { openConfirmation, openCurrentConfirmation } from "../../ui/dialog.js";
 import { createElement } from "../../ui/dom.js";
 import { createButton } from "../../ui/forms.js";
-import { createBadge, createCard, createNotice } from "../../ui/layout.js";
+import { createBadge, createCard, createNotice, renderGaps } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
 import {
   createCountColumn,
@@ -16,48 +15,45 @@ import {
 } from "../../ui/table.js";
 import { formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
 
-/** @typedef {(scope: object, effectCount: number, subject: string, isSigned?: boolean) => Content} CreateSignOffButton */
+/** @typedef {Api.WorklistSummary["categories"][0]} Category */
+
+const MEANINGS_BY_STATUS = new Map([
+  ["irreversible", "Executed, and cannot be reversed."],
+  ["unknown", "May have been executed."],
+  ["compensation_failed", "Executed, and its compensation failed."],
+  ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
+  ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
+  ["new_effect", "Withheld, not executed: the original request did not emit it."],
+]);
 
 /** @type {Field[]} */
 const FILTERS = [
   { name: "service", label: "Service" },
   { name: "type", label: "Type" },
-  createChoiceFilter("status", "Status", [
-    "irreversible",
-    "unknown",
-    "compensation_failed",
-    "changed_effect",
-    "compensated_effect",
-    "new_effect",
-  ]),
+  createChoiceFilter("status", "Status", [...MEANINGS_BY_STATUS.keys()]),
   { name: "open", label: "Sign-off", options: { "": "any", true: "open" } },
 ];
 
-/** @param {Api.WorklistSummary} summary @param {CreateSignOffButton} createSignOffButton */
-function renderCategories({ total, open, categories }, createSignOffButton) {
-  /** @type {Column<(typeof categories)[0]>[]} */
+/** @param {Api.WorklistSummary} summary @param {(category: Category) => Content} createSignOffButton */
+function renderCategories(summary, createSignOffButton) {
+  const { total, open, categories } = summary;
+  /** @type {Column<Category>[]} */
   const columns = [
     STATUS_COLUMN,
+    { title: "Meaning", render: ({ status }) => MEANINGS_BY_STATUS.get(status) },
     SERVICE_COLUMN,
     createTextColumn("Type", "type"),
     createCountColumn("Total", "total"),
     createCountColumn("Open", "open"),
     {
       title: "Sign-off",
-      render: ({ service, type, status, open: openCount, total: totalCount }) =>
-        openCount === 0
-          ? createBadge("done")
-          : createSignOffButton(
-              { service, type, status, reviewed_total: totalCount, reviewed_open: openCount },
-              openCount,
-              `${status} ${type} effects of ${service}`,
-            ),
+      render: (category) => (category.open === 0 ? createBadge("done") : createSignOffButton(category)),
     },
   ];
   return [
-    open === 0
-      ? createNotice("success", "No effect is open.")
-      : createNotice("warning", `${formatCount(open)} of ${formatQuantity(total, "effect")} open.`),
+    renderGaps("The worklist is incomplete", summary),
+    open > 0 && createNotice("warning", `${formatCount(open)} of ${formatQuantity(total, "effect")} open.`),
+    open === 0 && !summary.incomplete && createNotice("success", "No effect is open."),
     total > 0 && createTable(columns, categories, ""),
   ];
 }
@@ -70,23 +66,58 @@ function renderSignOff({ actor, time, note }) {
 /** @param {RepairContext} context */
 export function renderWorklistTab(context) {
   const path = `${context.path}/worklist`;
-  const slot = createSlot(context.signal);
+  const changes = new EventTarget();
+  const reloadItems = () => changes.dispatchEvent(new Event("change"));
 
-  /** @type {CreateSignOffButton} */
-  function createSignOffButton(scope, effectCount, subject, isSigned = false) {
-    const confirmSignOff = () =>
-      openConfirmation({
-        title: isSigned ? `Add a note to ${subject}?` : `Sign off ${formatQuantity(effectCount, "effect")}?`,
-        description: "Your name and note are stored with each effect and in the audit log.",
-        fields: [{ name: "note", label: "What was done about it", isRequired: true }],
-        confirmLabel: isSigned ? "Add the note" : "Sign off",
-        style: "primary",
-        onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).finally(showWorklist),
-      });
-    if (isSigned) return context.isOperator && createButton("Add note", confirmSignOff, { subject: `to ${subject}` });
-    return context.isOperator
-      ? createButton(effectCount === 1 ? "Sign off" : "Sign off all", confirmSignOff, { subject })
-      : createBadge("open");
+  /** @param {object} scope @param {string} title @param {string} confirmLabel @returns {import("../../ui/dialog.js").Confirmation} */
+  function createConfirmation(scope, title, confirmLabel) {
+    return {
+      title,
+      description: "Your name and note are stored with each effect and in the audit log.",
+      fields: [{ name: "note", label: "What was done about it", isRequired: true }],
+      confirmLabel,
+      style: "primary",
+      onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).finally(reloadItems),
+    };
+  }
+
+  /** @param {Category} category @param {AbortSignal} signal */
+  async function loadCategoryConfirmation({ service, type, status }, signal) {
+    /** @type {Api.WorklistSummary} */
+    const { categories } = await getJson(`${path}/summary`, {}, signal);
+    const current = categories.find(
+      (other) => other.service === service && other.type === type && other.status === status,
+    );
+    if (!current?.open) throw new Error("No such effect is open any more.");
+    return createConfirmation(
+      { service, type, status, reviewed_total: current.total, reviewed_open: current.open },
+      `Sign off ${formatQuantity(current.open, "effect")}?`,
+      "Sign off",
+    );
+  }
+
+  /** @param {Category} category */
+  function createCategoryButton(category) {
+    if (!context.isOperator) return createBadge("open");
+    return createButton(
+      category.open === 1 ? "Sign off" : "Sign off all",
+      () => openCurrentConfirmation((signal) => loadCategoryConfirmation(category, signal)),
+      { subject: `${category.status} ${category.type} effects of ${category.service}` },
+    );
+  }
+
+  /** @param {Api.WorklistItem} item */
+  function createItemButton({ effect_id: effectId, sign_off: signOff }) {
+    if (!context.isOperator) return signOff === null && createBadge("open");
+    const subject = `effect ${effectId}`;
+    /** @param {string} title @param {string} confirmLabel */
+    const confirmNote = (title, confirmLabel) =>
+      openConfirmation(createConfirmation({ effect_ids: [effectId] }, title, confirmLabel));
+    return signOff === null
+      ? createButton("Sign off", () => confirmNote("Sign off 1 effect?", "Sign off"), { subject })
+      : createButton("Add note", () => confirmNote(`Add a note to ${subject}?`, "Add the note"), {
+          subject: `to ${subject}`,
+        });
   }
 
   /** @type {Column<Api.WorklistItem>[]} */
@@ -97,34 +128,36 @@ export function renderWorklistTab(context) {
       render: (item) => [
         item.sign_off && renderSignOff(item.sign_off),
         item.later_sign_offs?.map(renderSignOff),
-        createSignOffButton({ effect_ids: [item.effect_id] }, 1, `effect ${item.effect_id}`, item.sign_off !== null),
+        createItemButton(item),
       ],
     },
   ];
+  const items = createElement("div", { class: "stack" });
+  let listedCategories = "";
 
-  function showWorklist() {
-    slot.show((signal) => [
-      createCard(
-        "Worklist",
-        "These effects left the system, and a person must follow them up.",
-        createAsyncView(
-          signal,
-          () => getJson(`${path}/summary`, {}, signal),
-          (summary) => renderCategories(summary, createSignOffButton),
-        ),
-      ),
-      createCard(
-        "Effects",
-        null,
-        createFilteredList({ ...context, signal, query: parseLocation().query }, FILTERS, {
-          path,
-          columns,
-          emptyText: "The worklist is empty.",
-        }),
-      ),
-    ]);
+  /** The list is loaded after the summary, so it is never older than the counts. @param {Api.WorklistSummary} summary */
+  function renderSummary(summary) {
+    const categories = JSON.stringify(summary.categories);
+    if (listedCategories === "")
+      items.append(
+        ...createFilteredList(context, FILTERS, { path, columns, emptyText: "The worklist is empty." }, changes),
+      );
+    else if (categories !== listedCategories) reloadItems();
+    listedCategories = categories;
+    return renderCategories(summary, createCategoryButton);
   }
 
-  showWorklist();
-  return slot.element;
+  return [
+    createCard(
+      "Worklist",
+      "A person must follow up these effects. Some have left the system, and some were withheld: see their status.",
+      createAsyncView(
+        context.signal,
+        () => getJson(`${path}/summary`, {}, context.signal),
+        renderSummary,
+        () => true,
+      ),
+    ),
+    createCard("Effects", null, items),
+  ];
 }
