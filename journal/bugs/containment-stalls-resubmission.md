@@ -15,4 +15,4 @@ Letting every sent request run was rejected: after a restart it could start long
 **Cost.** The history keeps the `send` of a withdrawn request, which has no step. A child request of a contained principal still delays the requests
 that must follow it, for at most 60 s.
 
-**Test.** `ResubmissionOrderTest.skipsARequestWhosePrincipalIsContainedWhileItIsInTheOutbox` and the two tests after it.
+**Test.** `ResubmissionCasesTest.skipsARequestWhosePrincipalIsContainedWhileItIsInTheOutbox` and the two tests after it.

@@ -13,4 +13,4 @@ with it, and its own count at that time for other resubmitted requests.
 
 **Cost.** One more number in `Rerun`. A write after the due time still fails the child, because its fields are unknown until it runs.
 
-**Test.** `ResubmissionOrderTest.ordersAChildThatNeverStartedByItsDueTime` and the two tests after it.
+**Test.** `ResubmissionCasesTest.ordersAChildThatNeverStartedByItsDueTime` and the two tests after it.

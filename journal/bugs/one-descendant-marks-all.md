@@ -14,4 +14,4 @@ stands for all siblings with its key and handler, and one without a site for all
 **Cost.** Each step of a resubmitted request records four more numbers for each descendant of its original, in schema version 5. Requests that an
 earlier release resubmitted stay unpaired.
 
-**Test.** `ResubmissionOrderTest.marksOnlyTheReplacementOfTheSelectedChild`, `ReplacedIdsTest`.
+**Test.** `ResubmissionCasesTest.marksOnlyTheReplacementOfTheSelectedChild`, `ReplacedIdsTest`.

@@ -13,5 +13,5 @@ also have blocked every reader that ran after its compensation.
 
 **Cost.** One more scan of a key for each epoch in which a member read it before an earlier repair. Incidents that do not overlap have none.
 
-**Test.** `ResubmissionOrderTest.waitsForACreditThatAnEarlierRepairHasUndone` and the two tests after it. `RerunOrderCheck` now checks this in every
+**Test.** `ResubmissionCasesTest.waitsForACreditThatAnEarlierRepairHasUndone` and the two tests after it. `RerunOrderCheck` now checks this in every
 random run.

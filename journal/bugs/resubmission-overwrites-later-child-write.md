@@ -14,4 +14,4 @@ shards' guards do. Before, a child could pass that check and then fail its step,
 
 **Cost.** `Rerun` has one more list in schema version 5. A request that an earlier release resubmitted has only its first positions.
 
-**Test.** `ResubmissionOrderTest.keepsTheLaterWriteOfAChildThatAnEarlierResubmissionRestored` and `skipsTheWholeRequestIfItsChildWouldMeetAConflict`.
+**Test.** `ResubmissionCasesTest.keepsTheLaterWriteOfAChildThatAnEarlierResubmissionRestored` and `skipsTheWholeRequestIfItsChildWouldMeetAConflict`.

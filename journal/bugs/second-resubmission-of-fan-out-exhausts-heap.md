@@ -11,4 +11,4 @@ Found by the model-written report `core`.
 
 **Cost.** One more round trip for each 256 descendants.
 
-**Test.** `ResubmissionOrderTest.describesTheDescendantsOfResubmittedRequestsInBoundedAnswers`.
+**Test.** `ResubmissionCasesTest.describesTheDescendantsOfResubmittedRequestsInBoundedAnswers`.

@@ -13,4 +13,4 @@ containment, and descendants that start after the plan.
 
 **Cost.** None. Closures that were saved with such a sender stay as they are.
 
-**Test.** `ResubmissionOrderTest.doesNotMarkTheSenderOfAResubmittedRequest`, `ContainAndResubmitTest.selectsAResubmittedRequestLikeItsOriginal`.
+**Test.** `ResubmissionCasesTest.doesNotMarkTheSenderOfAResubmittedRequest`, `ContainAndResubmitTest.selectsAResubmittedRequestLikeItsOriginal`.
