@@ -11,6 +11,8 @@ A member is unknown if the stored JSON has it, its re-encoding does not, and add
 **Rejected.** Refusing the write: no value says whether its writer was newer or older, so a service that removes a member could never write again. Jackson's handler for unknown
 properties: `ignoreUnknown` bypasses it, and it has no path for buffered members.
 
+**Failed attempt.** The first version also kept members in a call that `346f68fe` had started, whose record lacked them. A model-written test of the fix found those children interrupted after the upgrade.
+
 **What remains.** The runtime cannot tell a changed object from another one at the same path, so the other one gets the member too. A list element that both changes and moves
 loses it, and so does a value that travels through another call or field.
 

@@ -4,9 +4,10 @@
 
 **Cause.** A `Set` was decoded into a `HashSet`. The hash of an enum differs between JVMs, so the resumed handler got another order. So did an operation that a repair ran again.
 
-**Fix.** `StableOrderResolver` reads a `Set`, `HashSet` or `HashMap` in the order of its JSON. Those of strings, integers and UUIDs keep their hash order, which is
-the same everywhere: changing it would make the unfinished requests of earlier releases diverge. Records do not, since a new member changes their hash.
+**Fix.** `OrderedInstantiator` reads a `Set`, `HashSet` or `HashMap` in the order of its JSON. A call that `346f68fe` has started is known by its derived seed, and keeps the hash order (`EarlierMapping`).
 
-**Cost.** An unfinished request of an earlier release that loops over a set of records may diverge once, at the upgrade.
+**Failed attempt.** Keeping the hash order for strings, integers and UUIDs, and for nothing else. A model-written test of the fix showed that the upgrade then interrupted 10 of 10 children that looped over dates.
 
-**Test.** `ValueCodecTest.readsSetsAndMapsInTheSameOrderInEveryJvm`.
+**Cost.** A set of strings now iterates in sorted order.
+
+**Tests.** `DeploymentTest.keepsTheEarlierMappingInACallThatAnEarlierReleaseHasStarted`, `ValueCodecTest.readsSetsAndMapsInTheSameOrderInEveryJvm`.

@@ -16,4 +16,9 @@ public record Invocation(
     public Invocation(RequestInfo request, String callPath, String key, String handler, byte[] input, long randomSeed) {
         this(request, callPath, key, handler, input, randomSeed, request.parentId() != Ids.NONE);
     }
+
+    /** Returns whether the call resumes from records without a seed, which {@code 346f68fe} has written. */
+    public boolean hasDerivedSeed() {
+        return resumable && randomSeed == Digests.deriveSeed(request.id(), callPath);
+    }
 }

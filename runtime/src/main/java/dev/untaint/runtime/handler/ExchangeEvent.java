@@ -7,6 +7,7 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.runtime.json.JsonCodec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,7 @@ public sealed interface ExchangeEvent {
                     : result.getClass();
             try {
                 byte[] json = isData(type) ? JsonCodec.encodeUnsorted(result) : null;
-                return json != null && Objects.deepEquals(result, JsonCodec.decode(json, type))
+                return json != null && isSame(result, json, JsonCodec.decode(json, type))
                         ? new Returned(type.getName(), json)
                         : new Unrecorded(type.getName());
             } catch (RuntimeException error) {
@@ -45,9 +46,9 @@ public sealed interface ExchangeEvent {
             return JsonCodec.decode(json, type);
         }
 
-        @SuppressWarnings("unchecked")
-        <T> T createCopy(T result) {
-            return (T) Objects.requireNonNull(JsonCodec.decode(json, result.getClass()));
+        /** {@code equals} ignores the order of sets and maps. */
+        private static boolean isSame(@Nullable Object result, byte[] json, @Nullable Object copy) {
+            return Objects.deepEquals(result, copy) && Arrays.equals(json, JsonCodec.encodeUnsorted(copy));
         }
 
         private static boolean isData(Class<?> type) {

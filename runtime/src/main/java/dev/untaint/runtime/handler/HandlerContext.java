@@ -98,16 +98,7 @@ final class HandlerContext implements CommandContext {
         if (field.type().encoding() == ValueType.Encoding.JSON) {
             observedValues.put(field.name(), value);
         }
-        try {
-            return ValueCodec.decode(field.type(), value, field.name());
-        } catch (HandlerFailedException e) {
-            if (isInChildRequest() && ValueCodec.hasUnknownConstant(field.type(), value)) {
-                thread.suspend(
-                        new StepResult.Defer("field '%s' has an enum constant or a subtype that this version lacks"
-                                .formatted(field.name())));
-            }
-            throw e;
-        }
+        return ValueCodec.decode(field.type(), value, field.name());
     }
 
     @Override
@@ -200,10 +191,6 @@ final class HandlerContext implements CommandContext {
 
     private CallGroup createCallGroup() {
         return new CallGroup(thread, memory, invocation.resumable());
-    }
-
-    private boolean isInChildRequest() {
-        return invocation.request().parentId() != Ids.NONE;
     }
 
     private void reserveMemory(Value value, long overheadBytes) {

@@ -35,6 +35,7 @@ final class HandlerThread implements Execution {
     private final Function<HandlerThread, StepResult> body;
     private final Runnable onRelease;
     private @Nullable Thread thread;
+    private StepResult.@Nullable Defer deferral;
     private int inlineStepCount;
     /** Null between steps. */
     private volatile @Nullable StepContext step;
@@ -61,7 +62,7 @@ final class HandlerThread implements Execution {
         }
         step = next;
         if (thread == null) {
-            thread = scheduler.createThread(() -> endStep(body.apply(this)));
+            thread = scheduler.createThread(() -> endStep(applyDeferral(body.apply(this))));
             scheduler.dispatch(thread::start);
         } else {
             unpark();
@@ -125,13 +126,14 @@ final class HandlerThread implements Execution {
         return current;
     }
 
-    /** Ends the running step with {@code result}, and returns the next step. */
-    StepContext suspend(StepResult result) {
+    /** Ends the running step with {@code requestedResult}, and returns the next step. */
+    StepContext suspend(StepResult requestedResult) {
         getStep();
+        StepResult result = applyDeferral(requestedResult);
         endStep(result);
         if (result instanceof StepResult.Defer || result instanceof StepResult.Fail) {
-            aborted =
-                    true; // The shard neither resumes nor aborts a call that has ended, so the thread would never end.
+            // The shard neither resumes nor aborts a call that has ended, so the thread would never end.
+            aborted = true;
         }
         boolean interrupted = false;
         while (step == null && !aborted) {
@@ -143,6 +145,15 @@ final class HandlerThread implements Execution {
             Thread.currentThread().interrupt();
         }
         return getStep();
+    }
+
+    /** Discards the running step when it ends, whatever exceptions the handler catches until then. */
+    void deferAtEndOfStep(String reason) {
+        deferral = new StepResult.Defer(reason);
+    }
+
+    private StepResult applyDeferral(StepResult result) {
+        return deferral == null ? result : deferral;
     }
 
     private void endStep(StepResult result) {

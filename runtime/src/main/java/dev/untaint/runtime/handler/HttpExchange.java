@@ -120,11 +120,7 @@ final class HttpExchange<T> {
         if (failure != null) {
             throw failure;
         }
-        // The sets of a record may have another order than those of its copy, which a resumed handler gets.
-        T result = response.resultNow();
-        return result instanceof Record && event instanceof ExchangeEvent.Returned returned
-                ? returned.createCopy(result)
-                : result;
+        return response.resultNow();
     }
 
     /** {@code action} runs on the event loop, unless the event is already recorded. */

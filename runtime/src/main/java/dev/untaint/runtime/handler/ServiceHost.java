@@ -14,6 +14,7 @@ import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.transport.NodeEventLoop;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link Service} to its shard. {@link ServiceCode} says which thread calls what. */
@@ -138,15 +140,22 @@ public final class ServiceHost implements ServiceCode {
                         // A handler that caught a refusal would diverge from its record in the next attempt.
                         memory.setShortageHandler(thread::deferIfRepeatable);
                     }
-                    StepResult result = invoker.invoke(
-                            definition,
-                            invocation,
-                            memory,
-                            new HandlerContext(service, invocation, thread, tickets, memory));
+                    HandlerContext context = new HandlerContext(service, invocation, thread, tickets, memory);
+                    StepResult result = runInScope(
+                            invocation, thread, () -> invoker.invoke(definition, invocation, memory, context));
                     metrics.recordCall(System.nanoTime() - startNanos, result instanceof StepResult.Fail);
                     return result;
                 },
                 memory::close);
+    }
+
+    /** A resumable call that meets a stored value of a later version waits for the deployment. */
+    private static StepResult runInScope(Invocation invocation, HandlerThread thread, Supplier<StepResult> handler) {
+        if (!invocation.resumable()) {
+            return handler.get();
+        }
+        return ScopedValue.where(ValueCodec.ON_UNKNOWN_CONSTANT, thread::deferAtEndOfStep)
+                .call(() -> invocation.hasDerivedSeed() ? EarlierMapping.runWith(handler) : handler.get());
     }
 
     @Override

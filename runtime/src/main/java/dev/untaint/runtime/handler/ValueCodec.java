@@ -10,6 +10,7 @@ import dev.untaint.runtime.json.StoredJson;
 import dev.untaint.runtime.json.UnknownMembers;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.exc.InvalidFormatException;
@@ -17,6 +18,9 @@ import tools.jackson.databind.exc.InvalidTypeIdException;
 
 /** Converts between a service's objects and stored values. Arrays are copied, since the shard caches its own. */
 final class ValueCodec {
+    /** Gets the reason if a value has an enum constant or a subtype that a later version may know. */
+    static final ScopedValue<Consumer<String>> ON_UNKNOWN_CONSTANT = ScopedValue.newInstance();
+
     private ValueCodec() {}
 
     /** Throws {@link HandlerFailedException} for an object that would not read back. */
@@ -59,18 +63,10 @@ final class ValueCodec {
         return type.javaType().cast(object);
     }
 
-    /** Returns whether {@code value} names an enum constant or a subtype that a later version may have. */
-    static boolean hasUnknownConstant(ValueType<?> type, Value value) {
-        try {
-            if (type.encoding() == ValueType.Encoding.JSON && value instanceof Value.Bytes(byte[] json)) {
-                JsonCodec.decode(json, type.javaType());
-            }
-            return false;
-        } catch (JacksonException e) {
-            return (e instanceof InvalidTypeIdException subtype && subtype.getTypeId() != null)
-                    || (e instanceof InvalidFormatException format
-                            && format.getTargetType().isEnum());
-        }
+    private static boolean isUnknownConstant(JacksonException e) {
+        return (e instanceof InvalidTypeIdException subtype && subtype.getTypeId() != null)
+                || (e instanceof InvalidFormatException format
+                        && format.getTargetType().isEnum());
     }
 
     private static Object decodeInteger(ValueType<?> type, long number, String name) {
@@ -91,6 +87,11 @@ final class ValueCodec {
                 case UNTYPED -> new Bytes(bytes.clone());
             };
         } catch (JacksonException e) {
+            if (isUnknownConstant(e) && ON_UNKNOWN_CONSTANT.isBound()) {
+                ON_UNKNOWN_CONSTANT
+                        .get()
+                        .accept("'" + name + "' has an enum constant or a subtype that this version lacks");
+            }
             throw createMismatch(name, type, e.getOriginalMessage());
         }
     }

@@ -19,7 +19,6 @@ import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Writes the inputs and outputs of calls, and reads all JSON that a service wrote, in any version of its types. Both
@@ -128,7 +127,7 @@ public final class JsonCodec {
                         .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
                         .streamReadConstraints(limits.build())
                         .build())
-                .addModule(new SimpleModule("stable-order").setAbstractTypes(new StableOrderResolver()))
+                .addModule(OrderedInstantiator.createModule())
                 .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                 .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
                 .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)

@@ -1,12 +1,16 @@
 package dev.untaint.runtime.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +18,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /**
  * Compares a value with the copy that its JSON gives, when both have the same JSON and {@code equals} says that they
@@ -23,6 +32,8 @@ import tools.jackson.databind.JsonNode;
  * Confined to one comparison.
  */
 final class ReadBackComparison {
+    private static final List<Object> EMPTY_VALUES = List.of("", false, 0, 0L, 0.0);
+
     /** Back references form cycles. */
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -31,8 +42,8 @@ final class ReadBackComparison {
         if (value == null || copy instanceof JsonNode || Objects.deepEquals(value, copy)) {
             return null;
         }
-        List<?> elements = listElements(value);
-        List<?> copiedElements = listElements(copy);
+        List<?> elements = listElements(value, value instanceof Set);
+        List<?> copiedElements = listElements(copy, value instanceof Set);
         if (elements != null && copiedElements != null && elements.size() == copiedElements.size()) {
             return IntStream.range(0, elements.size())
                     .mapToObj(index -> findLostState(elements.get(index), copiedElements.get(index)))
@@ -41,9 +52,12 @@ final class ReadBackComparison {
                     .orElse(null);
         }
         if (copy == null) {
-            return elements != null && elements.isEmpty()
-                    ? null
-                    : value.getClass().getSimpleName();
+            // @JsonInclude leaves these out.
+            boolean isEmpty = (elements != null && elements.isEmpty()) || EMPTY_VALUES.contains(value);
+            return isEmpty ? null : value.getClass().getSimpleName();
+        }
+        if (value instanceof BigDecimal number && copy instanceof BigDecimal other && number.compareTo(other) == 0) {
+            return null;
         }
         if (value.getClass() != copy.getClass()) {
             return isUntyped(copy) ? null : value.getClass().getSimpleName();
@@ -61,13 +75,14 @@ final class ReadBackComparison {
     }
 
     /** Returns null unless {@code value} is a container. An unordered one is listed in the order of its JSON. */
-    private static @Nullable List<?> listElements(@Nullable Object value) {
+    private static @Nullable List<?> listElements(@Nullable Object value, boolean isUnordered) {
         return switch (value) {
             case Object[] array -> Arrays.asList(array);
             case Optional<?> optional -> optional.stream().toList();
-            case Set<?> set ->
+            case Collection<?> set
+            when isUnordered ->
                 set.stream()
-                        .sorted(Comparator.comparing(ReadBackComparison::encode, Arrays::compare))
+                        .sorted(Comparator.comparing(ReadBackComparison::encodeElement))
                         .toList();
             case Collection<?> collection -> collection.stream().toList();
             case Map<?, ?> map ->
@@ -79,8 +94,10 @@ final class ReadBackComparison {
         };
     }
 
-    private static byte[] encode(@Nullable Object element) {
-        return StoredJson.encode(element, Object.class);
+    /** An object and its untyped copy have the same text. */
+    private static String encodeElement(@Nullable Object element) {
+        Object untyped = JsonCodec.decode(StoredJson.encode(element, Object.class), Object.class);
+        return new String(JsonCodec.encode(untyped), StandardCharsets.UTF_8);
     }
 
     private static String encodeKey(Object key) {
@@ -89,16 +106,13 @@ final class ReadBackComparison {
 
     private @Nullable String findLostField(Object value, Object copy) {
         Class<?> valueType = value.getClass();
-        Set<String> ignoredNames = JsonCodec.MAPPER
-                ._serializationContext()
-                .introspectBeanDescription(JsonCodec.MAPPER.constructType(valueType))
-                .getIgnoredPropertyNames();
         try {
             if (isJdkClass(valueType)) {
                 boolean definesEquals =
                         valueType.getMethod("equals", Object.class).getDeclaringClass() != Object.class;
                 return definesEquals ? valueType.getSimpleName() : null;
             }
+            Set<String> ignoredNames = listDeclaredNames(valueType);
             for (Class<?> type = valueType; !isJdkClass(type); type = type.getSuperclass()) {
                 for (Field field : type.getDeclaredFields()) {
                     if (isState(field)
@@ -113,6 +127,22 @@ final class ReadBackComparison {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("cannot compare two values of " + valueType.getName(), e);
         }
+    }
+
+    /** Returns the fields for which an annotation says that they are left out, or how they are written. */
+    private static Set<String> listDeclaredNames(Class<?> type) {
+        BeanDescription bean = JsonCodec.MAPPER
+                ._serializationContext()
+                .introspectBeanDescription(JsonCodec.MAPPER.constructType(type));
+        Set<String> names = new HashSet<>(bean.getIgnoredPropertyNames());
+        for (BeanPropertyDefinition property : bean.findProperties()) {
+            AnnotatedMember member = property.getAccessor();
+            if (member != null
+                    && Stream.of(JsonFormat.class, JsonSerialize.class).anyMatch(member::hasAnnotation)) {
+                names.add(property.getInternalName());
+            }
+        }
+        return names;
     }
 
     private static boolean isJdkClass(Class<?> type) {

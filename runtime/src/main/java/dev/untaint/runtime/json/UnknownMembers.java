@@ -33,6 +33,9 @@ public final class UnknownMembers {
 
     /** Returns {@code json}, which encodes a {@code type}, with the unknown members of {@code storedJson}. */
     public static byte[] copy(byte[] storedJson, byte[] json, Class<?> type) {
+        if (EarlierMapping.isEnabled()) {
+            return json;
+        }
         try {
             byte[] knownJson = encodeAgain(storedJson, type);
             if (Arrays.equals(knownJson, storedJson)) {

@@ -16,6 +16,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
@@ -24,7 +25,10 @@ import java.sql.Timestamp;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,10 @@ class DeploymentTest {
     enum Tier {
         BASIC
     }
+
+    record Sizes(Set<Integer> values) {}
+
+    record Bids(SortedSet<Integer> values) {}
 
     record Seller(Tier tier, long rate) {}
 
@@ -132,6 +140,49 @@ class DeploymentTest {
         fields.put("seller", createJson("{'rate':'text'}"));
         assertThat(runStep(createExecution(true, (context, _) -> context.get(SELLER))))
                 .isInstanceOf(StepResult.Fail.class);
+    }
+
+    @Test
+    void defersAChildRequestThatCatchesTheFailureOfGetAll() {
+        fields.put("seller", createJson(GOLD_SELLER));
+
+        StepResult result = runStep(createExecution(true, (context, _) -> {
+            try {
+                return context.getAll().get(SELLER);
+            } catch (RuntimeException e) {
+                return "caught";
+            }
+        }));
+
+        assertThat(result).isInstanceOf(StepResult.Defer.class);
+    }
+
+    @Test
+    void keepsTheEarlierMappingInACallThatAnEarlierReleaseHasStarted() {
+        fields.put("seller", LATER_SELLER);
+        fields.put("sizes", createJson("{'values':[2,16]}"));
+        ServiceHost host = createHost(Service.named("shop").command(RUN, (context, _) -> {
+            context.set(SELLER, context.get(SELLER));
+            return context.get(Field.json("sizes", Sizes.class))
+                    .values
+                    .iterator()
+                    .next();
+        }));
+        RequestInfo child = new RequestInfo(2, 1, "", TraceId.NONE);
+
+        StepResult result = runStep(
+                host.createExecution(new Invocation(child, "", "key", "run", new byte[0], Digests.deriveSeed(2, ""))));
+
+        assertThat(((StepResult.Return) result).output()).asString(UTF_8).isEqualTo("16");
+        assertThat(fields).containsEntry("seller", createJson("{'tier':'BASIC','rate':1}"));
+    }
+
+    @Test
+    void recordsAnHttpResultOnlyIfItReadsBackInItsOrder() {
+        SortedSet<Integer> descending = new TreeSet<>(List.of(1, 2)).reversed();
+
+        assertThat(ExchangeEvent.Returned.create(new Sizes(descending))).isInstanceOf(ExchangeEvent.Returned.class);
+        assertThat(ExchangeEvent.Returned.create(new Bids(descending))).isInstanceOf(ExchangeEvent.Unrecorded.class);
     }
 
     private static Seller raiseRate(Seller seller) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -17,9 +19,11 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,6 +81,13 @@ class ValueCodecTest {
     static final class SharedWallet extends Wallet {}
 
     record Bank(List<Wallet> wallets, Map<String, Wallet> byOwner, byte[] logo, Object details) {}
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Shipment(
+            Collection<Long> productIds,
+            Object tags,
+            String note,
+            @JsonFormat(pattern = "yyyy-MM-dd HH:mm") LocalDateTime dueAt) {}
 
     record Sale(Timestamp paidAt) {}
 
@@ -188,6 +199,15 @@ class ValueCodecTest {
 
         assertThat(readBack(ValueType.json(Bank.class), bank).wallets.getFirst().owner)
                 .isEqualTo("ada");
+    }
+
+    @Test
+    void storesASetInAMemberThatReadsBackAsAList() {
+        Shipment shipment = new Shipment(
+                Set.of(9L, 10L), Set.of("a", "\u00e9", new Account("b", 1)), "", LocalDateTime.of(2027, 1, 1, 0, 0, 5));
+
+        assertThat(readBack(ValueType.json(Shipment.class), shipment).productIds)
+                .containsExactly(9L, 10L);
     }
 
     @Test

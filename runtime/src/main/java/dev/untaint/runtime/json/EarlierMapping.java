@@ -1,0 +1,22 @@
+package dev.untaint.runtime.json;
+
+import java.util.function.Supplier;
+
+/**
+ * The mapping of {@code 346f68fe}: sets and maps have their hash order, and a write drops unknown members. A call that
+ * this release has left unfinished keeps that mapping, or it would diverge from its record.
+ */
+public final class EarlierMapping {
+    private static final ScopedValue<Boolean> ENABLED = ScopedValue.newInstance();
+
+    private EarlierMapping() {}
+
+    /** Runs {@code handler} on this thread with the earlier mapping. */
+    public static <T> T runWith(Supplier<T> handler) {
+        return ScopedValue.where(ENABLED, true).call(handler::get);
+    }
+
+    static boolean isEnabled() {
+        return ENABLED.isBound();
+    }
+}
